@@ -18,4 +18,4 @@ A refused batch is now halved until the rows that the table refuses are found. T
 
 **Also open: an array of 6.4 MB fails the backup with 53200** on a node of 512MB. Its text takes 26 MB, and printing reserves 70 MB. That is an error and no loss, and more `--memory` cures it. The fix is to print an array in pieces.
 
-`TestKnownBugARowThatANewColumnHasTakenPastTheLimitIsNotRestored` and `TestKnownBugASmallNodeCannotPrintAWideArray` show them.
+Both have since been fixed: see [2780](2780-a-restore-has-room-for-later-columns.md) and [2781](2781-copy-long-arrays-in-pieces.md).

@@ -33,6 +33,9 @@ type CopyReader interface {
 // A CopyWriter prints the data of a COPY TO.
 type CopyWriter interface {
 	Row(row []datum.Datum) error
+	// IsLong reports whether a row is one for LongRow, which never holds the whole text of an array.
+	IsLong(row []datum.Datum) bool
+	LongRow(ctx context.Context, row []datum.Datum) error
 	Close() error // ends the data; it is not called after an error
 }
 
@@ -47,6 +50,9 @@ func (s *Session) restrictCopy(q *query, at *table.Statement) error {
 	}
 	return nil
 }
+
+// AllowsWideRows implements writeset.RestoringSession.
+func (v *variables) AllowsWideRows() bool { return v.settings.WideRows }
 
 // rowsPerYield is about a hundred microseconds of a COPY's work.
 const rowsPerYield = 64
@@ -72,7 +78,11 @@ func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
 		if row == nil {
 			return tagOf(p.target.plan.Plan, count), writer.Close()
 		}
-		err = p.run.Deliver(row[:len(c.Columns)], writer.Row)
+		if row = row[:len(c.Columns)]; writer.IsLong(row) {
+			err = writer.LongRow(ctx, row)
+		} else {
+			err = p.run.Deliver(row, writer.Row)
+		}
 	}
 	return Tag{}, err
 }

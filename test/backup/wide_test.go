@@ -1,34 +1,47 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
-	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/supervisor"
 	"ledgerline/internal/tools/testcluster"
 )
 
-func TestKnownBugARowThatANewColumnHasTakenPastTheLimitIsNotRestored(t *testing.T) {
+func TestARowThatANewColumnHasTakenPastTheLimitIsRestored(t *testing.T) {
 	t.Parallel()
-	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
-	conn := c.Node(1).Connect()
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, repeat('x', 8388000)), (2, '')")
-	conn.Do("ALTER TABLE t ADD licence text DEFAULT repeat('y', 1000)")
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Secure: true})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, body text); CREATE TABLE keyless (body text); CREATE USER app PASSWORD 'secret'")
+	conn.Do("INSERT INTO t VALUES (1, repeat('x', 8388000)), (2, '')")
+	conn.Do("INSERT INTO keyless SELECT body FROM t")
+	conn.Do("ALTER TABLE t ADD licence text DEFAULT repeat('y', 1000); ALTER TABLE keyless ADD licence text DEFAULT repeat('y', 100000)")
+	conn.Do("ALTER TABLE t ALTER licence DROP DEFAULT")
+	conn.Do("CREATE INDEX by_licence ON t (licence)")
 	must(backup.Backup(t.Context(), options(c, dir)))
-	conn.Do("DROP TABLE t")
-	_, err := backup.Restore(t.Context(), options(c, dir))
-	knownbug.Expect(t, err)
-	refused(t, `that begins "1\txxx`)(backup.Summary{}, err)
-	expect(t, conn, "SELECT id FROM t", "2")
+	conn.Do("DROP TABLE t, keyless")
+	restoreWhole(t, options(c, dir))
+	expect(t, conn, "SELECT sum(length(body)), sum(length(licence)) FROM t", "8388000|2000")
+	expect(t, conn, "SELECT sum(length(body)), sum(length(licence)) FROM keyless", "8388000|200000")
+	expect(t, conn, "SELECT * FROM ledgerline.check_index('by_licence')", "2|0|0")
+	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO t SELECT 3, body, licence FROM t WHERE id = 1")
+	conn.Do("UPDATE t SET licence = '' WHERE id = 1")
+	app := testcluster.Connect(t, supervisor.SecureDSN(c.Node(1).Address(), c.Certs(), "app", "secret"))
+	app.Fails(pgerr.InsufficientPrivilege, "SET ledgerline.wide_rows = on")
 }
 
-func TestKnownBugASmallNodeCannotPrintAWideArray(t *testing.T) {
+// The text of the numbers takes 66 MB, which is more than any node holds of one row.
+func TestASmallNodeBacksUpAndRestoresAnArrayWithALongText(t *testing.T) {
 	t.Parallel()
-	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "512MB"}}).Node(1).Connect()
-	conn.Do("CREATE TABLE t (times timestamptz[])")
-	conn.Do("INSERT INTO t VALUES (ARRAY(SELECT timestamptz '2020-01-01 00:00:00.123456+00' FROM generate_series(1, 800000)))")
-	conn.Fails(pgerr.OutOfMemory, "COPY t TO STDOUT")
-	knownbug.Expect(t, errors.New("a backup's COPY gets 53200"))
+	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "512MB"}}), t.TempDir()
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (numbers numeric[], id int, times timestamptz[])")
+	conn.Do(`INSERT INTO t SELECT array_agg(0::numeric(1000, 1000)), 7, array_agg(to_timestamp(n)) FROM generate_series(1, 69000) n`)
+	const digest = "SELECT cardinality(numbers), length(numbers[69000]::text), id, md5(times::text) FROM t"
+	want := conn.Text(digest)
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t")
+	restoreWhole(t, options(c, dir))
+	expect(t, conn, digest, want)
 }

@@ -48,6 +48,17 @@ func (c *conn) flush() error {
 	c.control.writing.Lock()
 	_, err := c.stream.Write(c.out)
 	c.control.writing.Unlock()
+	return c.endFlush(err)
+}
+
+// flushLocked is flush for a caller that holds control.writing.
+func (c *conn) flushLocked() error {
+	c.beginWait()
+	_, err := c.stream.Write(c.out)
+	return c.endFlush(err)
+}
+
+func (c *conn) endFlush(err error) error {
 	c.endWait()
 	c.out = c.out[:0]
 	if cap(c.out) > 4*flushBytes {

@@ -66,6 +66,7 @@ var known = []setting{
 	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
 	{name: "ledgerline.copy_shard", apply: copyShard},
 	{name: "ledgerline.unseen_routines", apply: unseenRoutines},
+	{name: "ledgerline.wide_rows", initial: "off", apply: wideRows},
 	{name: "ledgerline.past_definitions", initial: "off", apply: flag(func(v *Values, on bool) { v.PastDefinitions = on })},
 	{name: "ledgerline.copy_paced", initial: "off", apply: flag(func(v *Values, on bool) { v.CopyPaced = on })},
 
@@ -325,7 +326,6 @@ func database(v *Values, value string) (string, error) {
 	return value, nil
 }
 
-// dateStyle refuses any other order of the fields, since 01/02/03 is always read with the month first.
 // unseenRoutines is for superusers, for the same reason.
 func unseenRoutines(v *Values, value string) (string, error) {
 	if value != "" && v.text["is_superuser"] != "on" {
@@ -335,6 +335,16 @@ func unseenRoutines(v *Values, value string) (string, error) {
 	return value, nil
 }
 
+// wideRows is for a restore, and so for superusers.
+func wideRows(v *Values, value string) (string, error) {
+	value, err := flag(func(v *Values, on bool) { v.WideRows = on })(v, value)
+	if v.WideRows && v.text["is_superuser"] != "on" {
+		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.wide_rows"`)
+	}
+	return value, err
+}
+
+// dateStyle refuses any other order of the fields, since 01/02/03 is always read with the month first.
 func dateStyle(_ *Values, value string) (string, error) {
 	for _, item := range listItems(value) {
 		if !slices.Contains([]string{"iso", "mdy", "us"}, item) {

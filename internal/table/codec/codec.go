@@ -34,6 +34,10 @@ const (
 
 	// MaxRowBytes bounds an encoded row, which always travels whole.
 	MaxRowBytes = 8 << 20
+
+	// maxRestoredRowBytes leaves room for the values that a row was read with but did not store: those of the columns
+	// that were added after it. They were part of the table's definition, and this is over five times what that can hold.
+	maxRestoredRowBytes = MaxRowBytes + 2<<20
 )
 
 // A Table is a table's definition, compiled for encoding. It is immutable.
@@ -152,19 +156,28 @@ func (t *Table) AppendRow(dst []byte, row []datum.Datum) ([]byte, error) {
 	return AppendRow(dst, t.layout, row)
 }
 
+// AppendRestoredRow is AppendRow for a row from a backup.
+func (t *Table) AppendRestoredRow(dst []byte, row []datum.Datum) ([]byte, error) {
+	return appendRow(dst, t.layout, row, maxRestoredRowBytes)
+}
+
 // AppendRow appends a row in a layout, unless it is too large to be stored.
 func AppendRow(dst []byte, layout datum.Layout, row []datum.Datum) ([]byte, error) {
+	return appendRow(dst, layout, row, MaxRowBytes)
+}
+
+func appendRow(dst []byte, layout datum.Layout, row []datum.Datum, limit int) ([]byte, error) {
 	// The size is checked first too, since every column can hold the same large value.
 	start, size := len(dst), 0
 	for i := range row {
 		size += len(row[i].Text())
 	}
-	if size <= MaxRowBytes {
+	if size <= limit {
 		dst = layout.Append(dst, row)
 		size = len(dst) - start
 	}
-	if size > MaxRowBytes {
-		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", size, MaxRowBytes)
+	if size > limit {
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", size, limit)
 	}
 	return dst, nil
 }

@@ -196,7 +196,11 @@ func (b *Buffer) Encode(env *expr.Env, t *codec.Table, values []datum.Datum, old
 		return nil, nil, err
 	}
 	n := len(key)
-	if b.scratch, err = t.AppendRow(key, values); err != nil {
+	b.scratch, err = t.AppendRow(key, values)
+	if err != nil && allowsWideRows(env) {
+		b.scratch, err = t.AppendRestoredRow(key, values)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	remainder := codec.RemainderOf(old.Value, len(t.Columns), old.Time)
@@ -214,6 +218,17 @@ func (b *Buffer) Encode(env *expr.Env, t *codec.Table, values []datum.Datum, old
 		both = b.arena.Copy(both)
 	}
 	return both[:n:n], both[n:], nil
+}
+
+// A RestoringSession is an expr.Env.Session that may be loading a backup.
+type RestoringSession interface{ AllowsWideRows() bool }
+
+func allowsWideRows(env *expr.Env) bool {
+	if env == nil {
+		return false
+	}
+	session, ok := env.Session.(RestoringSession)
+	return ok && session.AllowsWideRows()
 }
 
 // Outcome yields the last write of each of a table's rows, leaving out rows

@@ -223,6 +223,16 @@ const sessionSettings = `SET TimeZone = 'UTC'; SET statement_timeout = 0; SET se
 	SET ledgerline.detach = off; SET enable_seqscan = on; SET enable_indexscan = off; SET enable_indexonlyscan = off;
 	SET default_transaction_read_only = off; SET idle_in_transaction_session_timeout = 0`
 
+// allowWideRows lets a session store the rows that new columns have taken past the limit. An earlier release
+// cannot, and a user without the right gets a plainer error from the next step.
+func allowWideRows(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SET ledgerline.wide_rows = on")
+	if hasCode(err, pgerr.UndefinedObject) || hasCode(err, pgerr.InsufficientPrivilege) {
+		return nil
+	}
+	return err
+}
+
 // connect makes sure that the node belongs to the cluster. From here, another may answer at its address.
 func (c *cluster) connect(ctx context.Context, n *node) (*pgx.Conn, error) {
 	conn, err := n.Connect(ctx)
@@ -234,6 +244,9 @@ func (c *cluster) connect(ctx context.Context, n *node) (*pgx.Conn, error) {
 		}
 		if err == nil {
 			_, err = conn.Exec(ctx, sessionSettings)
+		}
+		if err == nil {
+			err = allowWideRows(ctx, conn)
 		}
 		if err != nil {
 			conn.PgConn().Conn().Close()

@@ -20,8 +20,8 @@ const markerPrefix = "ledgerline_restore_"
 const (
 	// A file is always cut into the same batches, which must fit a transaction on the smallest node.
 	batchBytes, batchRows = 1 << 20, 8192
-	// maxLineBytes is ample for the text of the largest row.
-	maxLineBytes = 128 << 20
+	// maxLineBytes is the longest text of a row that a node prints.
+	maxLineBytes = 1 << 30
 
 	restoreStreamsPerNode = 3
 	// definitionsAtOnce bounds the tables that are made, and the indexes that are built, at the same time.

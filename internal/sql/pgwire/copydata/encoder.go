@@ -44,19 +44,28 @@ func (e *Encoder) Row(row []datum.Datum) []byte {
 	}
 	for i, value := range row {
 		e.appendDelimiter(i)
-		if value.IsNull() {
-			e.out = append(e.out, e.options.Null...)
-			continue
-		}
-		if t := e.options.Columns[i].Type; e.options.Styles.Change(t) {
-			e.value = datum.AppendStyled(e.value[:0], t, value)
-		} else {
-			e.value = datum.AppendText(e.value[:0], t, value, e.zone)
-		}
-		e.appendValue(e.value, e.options.ForceQuote[i])
+		e.appendColumn(i, value)
 	}
 	e.out = append(e.out, '\n')
 	return e.out
+}
+
+func (e *Encoder) appendColumn(column int, value datum.Datum) {
+	if value.IsNull() {
+		e.out = append(e.out, e.options.Null...)
+	} else {
+		e.appendValue(e.print(column, value), e.options.ForceQuote[column])
+	}
+}
+
+// print returns the text of a value, without escapes.
+func (e *Encoder) print(column int, value datum.Datum) []byte {
+	if t := e.options.Columns[column].Type; e.options.Styles.Change(t) {
+		e.value = datum.AppendStyled(e.value[:0], t, value)
+	} else {
+		e.value = datum.AppendText(e.value[:0], t, value, e.zone)
+	}
+	return e.value
 }
 
 // Trailer returns what follows the last row.

@@ -33,6 +33,8 @@ type lineReader struct {
 	raw    []byte // the current row as it was sent, which may be several lines
 	values []byte // its fields, unescaped, one after another
 	fields []field
+
+	folding folding
 }
 
 type field struct {
@@ -44,6 +46,7 @@ type field struct {
 // Next implements sql.CopyReader.
 func (r *lineReader) Next(row []datum.Datum) error {
 	defer func() {
+		r.folding = folding{}
 		if r.release() {
 			r.raw, r.values = nil, nil
 		}
@@ -76,19 +79,24 @@ func (r *lineReader) Next(row []datum.Datum) error {
 			row[i] = datum.Null
 			continue
 		}
-		if datum.IsRelative(column.Type, text) {
-			text = datetime.Resolve(text, r.now, r.zone)
-		}
 		var err error
-		if row[i], err = datum.ParseText(column.Type, text, r.zone); err != nil {
+		if row[i], err = r.parse(column.Type, text); err != nil {
 			return r.locate(err, ", column "+column.Name+excerpt(text))
 		}
 		decoded += len(row[i].Text())
 		if decoded > datum.MaxDecodedBytes(len(values)) {
 			return r.locateInRow(datum.ErrDecodedTooLarge)
 		}
+		row[i] = r.folding.complete(i, row[i])
 	}
 	return nil
+}
+
+func (r *lineReader) parse(t datum.Type, text string) (datum.Datum, error) {
+	if datum.IsRelative(t, text) {
+		text = datetime.Resolve(text, r.now, r.zone)
+	}
+	return datum.ParseText(t, text, r.zone)
 }
 
 // locateInRow blames the encoding if that is wrong too, as it is the likelier cause.
@@ -120,7 +128,9 @@ func (r *lineReader) matchHeader() error {
 // readFields reads the next row into values and fields.
 func (r *lineReader) readFields() error {
 	r.raw, r.values, r.fields = r.raw[:0], r.values[:0], r.fields[:0]
+	r.folding = folding{stopped: r.line == 0 && (r.options.Header || r.options.MatchHeader)}
 	more, err := r.readLine()
+	r.folding.stopped = true // raw must stay in place while it is split
 	if err == nil && r.atEndMarker() {
 		more = false
 		_, err = io.Copy(io.Discard, r.source)
@@ -153,19 +163,19 @@ func (r *lineReader) atEndMarker() bool {
 // readLine appends a line to raw, with its line end if it has one, and
 // reports whether there was a line.
 func (r *lineReader) readLine() (bool, error) {
-	before := len(r.raw)
-	for {
+	for isEmpty := true; ; {
 		fragment, err := r.readFragment()
-		if err := r.admit(len(r.raw) + len(fragment)); err != nil {
+		if err := r.admit(r.folding.bytes + len(r.raw) + len(fragment)); err != nil {
 			r.line++
 			return true, err
 		}
 		r.raw = append(r.raw, fragment...)
-		if err == io.EOF && len(r.raw) == before {
+		if isEmpty = isEmpty && len(fragment) == 0; isEmpty && err == io.EOF {
 			return false, nil
 		}
 		switch err {
 		case bufio.ErrBufferFull:
+			r.fold()
 			continue
 		case io.EOF:
 			err = nil
