@@ -113,6 +113,12 @@ func (s *Session) postponeEdit(ctx context.Context, database catalog.TableID, ed
 	return nil
 }
 
+// IsListed implements ddl.PublishingSession.
+func (v *variables) IsListed(ctx context.Context, database, table catalog.TableID) (bool, error) {
+	all, err := v.block.engine.Feed.Publications(ctx, database)
+	return slices.ContainsFunc(all, func(p feed.Publication) bool { return slices.Contains(p.Tables, table) }), err
+}
+
 // A publicationEdit is what one of a block's statements does to one publication.
 type publicationEdit struct {
 	*replication.Edit

@@ -72,10 +72,15 @@ func (c *consumer) start(n *testcluster.Node) {
 // catchUp shows visit each transaction, at least up to the last that has been acknowledged, and confirms them.
 func (c *consumer) catchUp(sql *testcluster.Conn, visit func([]change)) {
 	c.t.Helper()
+	c.readUpTo(sql.Text("SELECT pg_current_wal_lsn()"), visit)
+}
+
+func (c *consumer) readUpTo(lsn string, visit func([]change)) {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	var changes []change
-	for goal := must(pglogrepl.ParseLSN(sql.Text("SELECT pg_current_wal_lsn()"))); c.position < goal; {
+	for goal := must(pglogrepl.ParseLSN(lsn)); c.position < goal; {
 		message, err := c.conn.ReceiveMessage(ctx)
 		data, ok := message.(*pgproto3.CopyData)
 		if !ok {

@@ -1,12 +1,10 @@
 package feed
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -52,30 +50,79 @@ func TestAFailedBlockLeavesThePublications(t *testing.T) {
 	}
 }
 
-func TestKnownBugAListedTableCanBecomeUnlogged(t *testing.T) {
-	t.Parallel()
-	_, conn := startOne(t)
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
-	conn.Do("CREATE PUBLICATION p FOR TABLE t")
-	var bug error
-	if conn.Try("ALTER TABLE t SET UNLOGGED") == nil {
-		bug = errors.New("the table's changes stop without a word")
-	}
-	knownbug.Expect(t, bug)
-}
-
-func TestKnownBugAUniqueValueIsTakenBeforeItIsGivenUp(t *testing.T) {
+func TestAListedTableCannotBecomeUnlogged(t *testing.T) {
 	t.Parallel()
 	n, conn := startOne(t)
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2)")
-	c := subscribe(t, conn, "p", "FOR TABLE t WITH (publish = 'insert, update')")
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE raced (id int PRIMARY KEY)")
+	other := n.Connect()
+	other.Do("BEGIN; ALTER TABLE raced SET UNLOGGED")
+	c := subscribe(t, conn, "p", "FOR TABLE t, raced")
+	other.Do("COMMIT")
+	conn.Fails(pgerr.NotInPrerequisiteState, "ALTER TABLE t SET UNLOGGED")
+	conn.Fails(pgerr.NotInPrerequisiteState, "ALTER TABLE t RENAME TO u; ALTER TABLE u ALTER id TYPE text, SET UNLOGGED")
 	c.start(n)
-	conn.Do("UPDATE t SET u = 3 WHERE id = 2; UPDATE t SET u = 2 WHERE id = 1")
-	var bug error
-	c.catchUp(conn, func(changes []change) {
-		if changes[0].after == "1|2" {
-			bug = fmt.Errorf("a subscriber cannot apply %v", changes)
+	conn.Do("INSERT INTO raced VALUES (1)")
+	c.expect(conn, "insert raced 1")
+	conn.Do("ALTER PUBLICATION p DROP TABLE t")
+	conn.Do("ALTER TABLE t SET UNLOGGED")
+}
+
+func TestAUniqueValueIsGivenUpBeforeItIsTaken(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, v int UNIQUE); INSERT INTO t SELECT n, n, n FROM generate_series(1, 4) n")
+	conn.Do("CREATE TABLE lax (id int PRIMARY KEY, u int UNIQUE DEFERRABLE); INSERT INTO lax VALUES (1, 1), (2, 2)")
+	conn.Do("CREATE TABLE once (id int PRIMARY KEY, u int); CREATE UNIQUE INDEX by_u ON once (u); INSERT INTO once VALUES (1, 1), (2, 2)")
+
+	c := subscribe(t, conn, "p", "FOR TABLE t, lax WITH (publish = 'insert, update')")
+	c.start(n)
+	conn.Do("UPDATE t SET u = 5 WHERE id = 3; UPDATE t SET u = 3 WHERE id = 4; UPDATE t SET u = 4, v = 5 WHERE id = 2; UPDATE t SET v = 2 WHERE id = 1")
+	conn.Do("UPDATE t SET v = 6 WHERE id = 2; UPDATE t SET v = 5 WHERE id = 1; INSERT INTO t VALUES (0, 0, 2)")
+	c.expect(conn, "update t 3|5|3, update t 4|3|4, update t 2|4|5, update t 1|1|2, update t 2|4|6, update t 1|1|5, insert t 0|0|2")
+	conn.Do("UPDATE lax SET u = 3 - u")
+	c.expect(conn, "update lax 1|2, update lax 2|1")
+
+	conn.Do("UPDATE t SET v = -v WHERE id > 2; UPDATE t SET v = 7 + v WHERE id > 2")
+	c.expectFailure(pgerr.NotInPrerequisiteState)
+	conn.Do("ALTER PUBLICATION p SET (publish = 'insert, update, delete')")
+	c.start(n)
+	c.expect(conn, "delete t 3|NULL|NULL, delete t 4|NULL|NULL, insert t 3|5|4, insert t 4|3|3")
+
+	late := subscribe(t, conn, "late", "FOR TABLE once")
+	conn.Do("UPDATE once SET u = 3 WHERE id = 2; UPDATE once SET u = 2 WHERE id = 1")
+	conn.Do("DROP INDEX by_u")
+	late.start(n)
+	late.expect(conn, "delete once 2|NULL, update once 1|2, insert once 2|3")
+}
+
+func TestOverlappingCommitsWithDDLDoNotStopTheFeed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--lease", "5m"}})
+	n := cluster.Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
+	c := subscribe(t, conn, "p", "FOR TABLE t")
+	conn.Do("INSERT INTO t VALUES (1)")
+	goal := conn.Text("SELECT pg_current_wal_lsn()")
+	stall := func(name string) (finish func()) {
+		point := n.Point(name)
+		point.HoldNext()
+		done := n.Connect().Go("CREATE TEMP TABLE scratch AS SELECT 1")
+		point.AwaitHeld()
+		return func() {
+			point.Release()
+			must(0, <-done)
 		}
-	})
-	knownbug.Expect(t, bug)
+	}
+	finishFirst := stall("change.ready")
+	c.start(n)
+	n.Point("feed.awaits-ddl").AwaitHits(1)
+	finishSecond := stall("change.committed")
+	finishFirst()
+	var got []change
+	c.readUpTo(goal, func(changes []change) { got = append(got, changes...) })
+	if fmt.Sprint(got) != "[{insert t  1}]" {
+		t.Errorf("got %v", got)
+	}
+	finishSecond()
 }

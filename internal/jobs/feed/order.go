@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -22,6 +23,7 @@ const (
 	announcing phase = iota // an update takes some unique values; nothing is sent
 	deleting
 	displacing // an update gives some up; if another takes one, the row is deleted here, and later inserted
+	handingOn  // instead, if the publication cannot send that: the updates of unique values, in an order of their own (handover.go)
 	updating
 	inserting
 	// These replace a table's rows.
@@ -49,7 +51,7 @@ func (p *period) addChange(c *shard.Change) error {
 		return p.add(deleting, c)
 	case !c.Existed || !c.Exists || operations&Update == 0 || p.onlyFills(c):
 		return nil
-	case operations&anyRow == anyRow:
+	case p.canDisplace(c):
 		if freed, taken := p.uniqueValues(c); len(freed)+len(taken) > 0 {
 			for _, in := range []phase{announcing, displacing} {
 				if err := p.add(in, c); err != nil {
@@ -57,8 +59,17 @@ func (p *period) addChange(c *shard.Change) error {
 				}
 			}
 		}
+	default:
+		if freed, taken := p.uniqueValues(c); len(freed)+len(taken) > 0 {
+			return cmp.Or(p.add(announcing, c), p.add(handingOn, c))
+		}
 	}
 	return p.add(updating, c)
+}
+
+// canDisplace reports whether an update can be sent as a deletion and an insertion.
+func (p *period) canDisplace(c *shard.Change) bool {
+	return p.tables[c.Index].operations&anyRow == anyRow
 }
 
 // onlyFills reports whether an update does no more than store the volatile default of a column that is yet to be added.
@@ -85,7 +96,7 @@ func (p *period) onlyFills(c *shard.Change) bool {
 // uniqueValues returns the hashes of the values that an update gives up, and of those that it takes.
 func (p *period) uniqueValues(c *shard.Change) (freed, taken []uint64) {
 	for _, index := range p.tables[c.Index].Secondary {
-		if !index.Unique || index.Hidden {
+		if !index.Unique || index.Hidden || index.Deferrable && !p.canDisplace(c) { // a deferrable one takes any order
 			continue
 		}
 		deriver := index.BorrowDeriver()
@@ -112,6 +123,8 @@ type delivery struct {
 	sink          Sink
 	at            base.Timestamp  // of the open transaction, or 0
 	taken         map[uint64]bool // the unique values that its updates take
+	handover      handover
+	begun         bool // the sink has been told of it
 	before, after []datum.Datum
 }
 
@@ -121,6 +134,7 @@ func (p *period) deliver(sink Sink) error {
 		return err
 	}
 	d := delivery{period: p, sink: sink, taken: map[uint64]bool{}}
+	defer d.handover.reset()
 	for c := new(shard.Change); sorted.Next(); {
 		if err := wire.Unmarshal(sorted.Value(), c); err != nil {
 			return err
@@ -128,7 +142,7 @@ func (p *period) deliver(sink Sink) error {
 		if err := d.moveTo(c.Time); err != nil {
 			return err
 		}
-		if err := d.send(phaseOf(sorted.Key()), c); err != nil {
+		if err := d.take(phaseOf(sorted.Key()), c); err != nil {
 			return err
 		}
 	}
@@ -143,28 +157,46 @@ func (d *delivery) moveTo(at base.Timestamp) error {
 	if at == d.at {
 		return nil
 	}
-	if d.at != 0 {
-		if err := d.sink.Commit(); err != nil || at == 0 {
+	if d.begun {
+		if err := d.sink.Commit(); err != nil {
 			return err
 		}
 	}
 	if len(d.taken) > 0 {
 		d.taken = map[uint64]bool{}
 	}
-	d.at = at
-	return d.sink.Begin(at)
+	d.at, d.begun = at, false
+	return nil
 }
 
-func (d *delivery) send(in phase, c *shard.Change) (err error) {
-	switch in {
-	case truncating:
-		return d.sink.Truncate(d.past.Schema, d.truncated)
-	case announcing:
+// take is given the open transaction's changes in order.
+func (d *delivery) take(in phase, c *shard.Change) error {
+	switch {
+	case in == handingOn:
+		return d.handOn(c)
+	case in != announcing:
+		return d.send(in, c)
+	case d.canDisplace(c):
 		_, taken := d.uniqueValues(c)
 		for _, hash := range taken {
 			d.taken[hash] = true
 		}
-		return nil
+	default:
+		d.handover.announce(d.uniqueValues(c))
+	}
+	return nil
+}
+
+func (d *delivery) send(in phase, c *shard.Change) (err error) {
+	if !d.begun {
+		d.begun = true
+		if err := d.sink.Begin(d.at); err != nil {
+			return err
+		}
+	}
+	switch in {
+	case truncating:
+		return d.sink.Truncate(d.past.Schema, d.truncated)
 	case displacing:
 		if !d.isDisplaced(c) {
 			return nil

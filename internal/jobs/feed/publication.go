@@ -50,16 +50,17 @@ func isBackedUp(schema *catalog.Schema, t *catalog.Table) bool {
 // everything stands for the publication of a backup, which has all databases.
 var everything = Publication{Operations: AllOperations}
 
-// Has reports whether the publication has a table.
+// Has reports whether the publication has a table. One that it lists can be unlogged only if it was
+// added while that change was under way, and is then sent all the same.
 func (p *Publication) Has(schema *catalog.Schema, t *catalog.Table) bool {
-	if p.Database == everything.Database {
+	if p.Database == everything.Database || t != nil && slices.Contains(p.Tables, t.ID) {
 		return isBackedUp(schema, t)
 	}
 	if !CanPublish(schema, t) {
 		return false
 	}
 	database := schema.DatabaseOf(t.Namespace)
-	return slices.Contains(p.Tables, t.ID) || p.AllTables && database != nil && p.Database == database.ID
+	return p.AllTables && database != nil && p.Database == database.ID
 }
 
 func (p *Publication) hashes() hashspace.Range { return hashspace.Part(p.Part, max(p.Parts, 1)) }

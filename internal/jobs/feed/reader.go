@@ -3,10 +3,12 @@ package feed
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/resource/admission"
@@ -52,6 +54,9 @@ type Reader struct {
 	present  *catalog.Schema // the newest version after that
 	polled   time.Time       // when the horizon was last to advance
 	selected selection
+
+	candidate base.Timestamp // the next horizon, once the awaited jobs have installed their definitions or given up
+	awaited   []int64        // those that had reservations just after it
 
 	past     history.Past // just after Position, unless it is zero
 	compiled map[*catalog.Table]*codec.Table
@@ -175,6 +180,7 @@ func (r *Reader) endOfDefinitions(ctx context.Context, through base.Timestamp) (
 
 // advanceHorizon moves the horizon to the present, unless a transaction with DDL is committing. Its rows may be
 // stored before its definitions, and the time at which those take effect is chosen before they show.
+// The horizon then moves to this time later, when those transactions have ended, whichever have begun since.
 func (r *Reader) advanceHorizon(ctx context.Context) error {
 	s := r.service
 	if wait := pollInterval - time.Since(r.polled); wait > 0 {
@@ -189,8 +195,20 @@ func (r *Reader) advanceHorizon(ctx context.Context) error {
 		return err
 	}
 	present, err := s.Leases.Newest(ctx)
-	if err != nil || len(present.Reservers()) > 0 {
+	if err != nil {
 		return err
+	}
+	horizon, reservers := now.Latest, present.Reservers()
+	if len(reservers) > 0 {
+		fault.Reach("feed.awaits-ddl")
+		if slices.ContainsFunc(r.awaited, present.HasReservation) {
+			return nil
+		}
+		horizon = r.candidate
+	}
+	r.candidate, r.awaited = now.Latest, reservers
+	if horizon <= r.horizon {
+		return nil
 	}
 	selected, err := s.selectPublications(ctx, r.claim.Database, r.publications)
 	if err != nil {
@@ -199,7 +217,7 @@ func (r *Reader) advanceHorizon(ctx context.Context) error {
 	if present != r.present {
 		r.past = history.Past{}
 	}
-	r.horizon, r.present, r.selected = now.Latest, present, selected
+	r.horizon, r.present, r.selected = horizon, present, selected
 	return nil
 }
 

@@ -13,17 +13,33 @@ import (
 
 // This file has what package history needs of the catalog.
 
-// Outdated returns the definitions in the schema before an edit, of the objects that the edit drops, makes read otherwise, or gives other checks.
+// Outdated returns the definitions in the schema before an edit, of the objects that the edit drops, makes read otherwise, gives other checks, or takes a unique index from.
 // Temporary ones are left out. They have only what it takes to read them.
 func (e *Edit) Outdated(before *Schema) (outdated []*Table) {
 	for _, id := range e.changed {
 		old, t := before.tables[id], e.next.tables[id]
-		if old != nil && !before.IsTemporary(old.Namespace) && (old.Scope == nil || !before.IsTemporary(id)) && (t == nil || old.ChecksDigest() != t.ChecksDigest() || !sameDefinition(old.forReading(false), t.forReading(false))) {
+		if old != nil && !before.IsTemporary(old.Namespace) && (old.Scope == nil || !before.IsTemporary(id)) && (t == nil || old.ChecksDigest() != t.ChecksDigest() || losesUniqueness(old, t) || !sameDefinition(old.forReading(false), t.forReading(false))) {
 			outdated = append(outdated, old.forReading(true))
 		}
 	}
 	return outdated
 }
+
+// losesUniqueness reports whether a table has lost a unique index, and has none like it. The change feed orders the updates of its time by that.
+func losesUniqueness(old, t *Table) bool {
+	rule := func(ix *Index) string {
+		text, _ := json.Marshal([]any{ix.Keys, ix.Predicate, ix.UniqueOptions}) // as it is stored
+		return string(text)
+	}
+	return slices.ContainsFunc(old.Indexes, func(was *Index) bool {
+		if is := t.Index(was.ID); !was.isKnownUnique() || is != nil && is.isKnownUnique() {
+			return false
+		}
+		return !slices.ContainsFunc(t.Indexes, func(is *Index) bool { return is.isKnownUnique() && rule(is) == rule(was) })
+	})
+}
+
+func (ix *Index) isKnownUnique() bool { return ix.Unique && !ix.Hidden && ix.State.Reads() }
 
 // ChecksDigest stands for the checks and unique constraints that all of a table's rows are known to meet.
 func (t *Table) ChecksDigest() (digest uint64) {
@@ -51,7 +67,7 @@ func (t *Table) forReading(withUniqueIndexes bool) *Table {
 		bare.Columns = append(bare.Columns, c)
 	}
 	for i, ix := range t.Indexes {
-		if i == 0 || withUniqueIndexes && ix.Unique && !ix.Hidden && ix.State.Reads() {
+		if i == 0 || withUniqueIndexes && ix.isKnownUnique() {
 			bare.Indexes = append(bare.Indexes, ix)
 		}
 	}

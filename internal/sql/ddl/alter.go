@@ -165,8 +165,7 @@ func (a *alterer) apply(command *pg.AlterTableCmd) error {
 		a.table.Unlogged = false
 		return nil
 	case pg.AlterTableType_AT_SetUnLogged:
-		a.table.Unlogged = true
-		return a.checkUpgraded("an unlogged table")
+		return a.setUnlogged()
 	case pg.AlterTableType_AT_DropOids, pg.AlterTableType_AT_DropCluster, pg.AlterTableType_AT_DisableRowSecurity:
 		return nil // that is so already
 	}
