@@ -126,6 +126,7 @@ func (c *Context) needsTemporary(t *catalog.Table) bool {
 			return true
 		}
 		query, _ := syntax.Parse(view.Query) // it was parsed when it was stored
+		logical.QualifyLiterals(c.Schema(), c.Schema().HomeOf(t), query)
 		logical.NameVisitor{Schema: c.Schema(), Path: c.Options.Path, Visit: func(name catalog.Name) string {
 			names = append(names, name)
 			return ""

@@ -122,10 +122,14 @@ func (v NameVisitor) enum(text string) string {
 	return spelled
 }
 
+func mayNameObjects(view *catalog.View) bool {
+	return strings.Contains(view.Query, "regclass") || strings.Contains(view.Query, "regtype") ||
+		slices.ContainsFunc(sequenceFunctions, func(f string) bool { return slices.Contains(view.Functions, f) })
+}
+
 // NamedObjects returns the names that a NameVisitor finds in an object's query, which may be nil.
 func NamedObjects(schema *catalog.Schema, t *catalog.Table, view *catalog.View) (names []catalog.Name, _ error) {
-	if view == nil || !strings.Contains(view.Query, "regclass") && !strings.Contains(view.Query, "regtype") &&
-		!slices.ContainsFunc(sequenceFunctions, func(f string) bool { return slices.Contains(view.Functions, f) }) {
+	if view == nil || !mayNameObjects(view) {
 		return nil, nil
 	}
 	query, err := syntax.Parse(view.Query)
