@@ -38,6 +38,12 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 	if !visible { // a hidden row id needs no order
 		return sequences.Next(env.Context, sequence)
 	}
+	// A setval holds for a running statement too. A node without a lease may have missed one.
+	leases := v.block.engine.Leases
+	if leases.Check() != nil {
+		v.giveBack()
+	}
+	sequences.Observe(leases.Latest())
 	value, err := sequences.Draw(env.Context, &v.drawn.Ahead, sequence)
 	if err == nil {
 		v.drawn.Note(sequence.ID, value)

@@ -28,7 +28,8 @@ import (
 // message. So one transaction of etcd gives the counter a new epoch, and publishes a version of the catalog that
 // counts one more setval. A node that comes to that version compares the epoch of each block before it
 // uses the block again, and a node that does not come to it loses its schema lease. If no other node
-// has ever reserved from the counter, no version is needed.
+// has ever reserved from the counter, it is set without a version. One still follows if the server has lent
+// values to other nodes, since a statement there may have drawn them ahead (draw.go).
 
 const (
 	sequencePrefix = "sequences/"
@@ -98,6 +99,7 @@ type block struct {
 
 	assignment int64  // the revision that makes this node the server, or 0
 	term       uint64 // of the node's lease, when that was last read
+	lent       int64  // how many values it has given other nodes, besides the first of each call
 }
 
 // A grant is a run of values from a block.
@@ -295,6 +297,9 @@ func (s *Sequences) Set(ctx context.Context, sequence *Sequence, value int64, ca
 	r := requestFor(setLast, sequence)
 	r.Values.First, r.Called, r.Epoch = value, called, rand.Uint64()
 	reply, err := s.askHolder(ctx, sequence, r)
+	if err == nil && !reply.OthersHold && reply.Values.Count > 0 {
+		return publish(Setval{}) // the counter is set, so this only ends what statements have drawn ahead
+	}
 	if err != nil || !reply.OthersHold {
 		return err
 	}
@@ -339,6 +344,7 @@ func (s *Sequences) answer(ctx context.Context, r *counterRequest, b *block) (re
 		reply.Values.First = c.Last
 	case setLast:
 		b.empty()
+		reply.Values.Count = b.lent
 		_, err = s.update(ctx, sequence, func(c *counter) error {
 			switch {
 			case c.Epoch == r.Epoch: // the write has been made, and only its reply was lost

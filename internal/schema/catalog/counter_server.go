@@ -91,7 +91,7 @@ func (*counterRequest) Urgent() bool { return true }
 
 type counterReply struct {
 	Server     base.NodeID // if it is set, nothing was done: ask that node
-	Values     grant       // for readLast and releaseBlock, its First is the last value
+	Values     grant       // for readLast and releaseBlock, its First is the last value; for setLast, its Count is block.lent
 	Called     bool
 	OthersHold bool // setLast has done nothing: see errOthersHold
 }
@@ -206,7 +206,7 @@ func (s *Sequences) depose(ctx context.Context, id SequenceID, server base.NodeI
 	return err == nil && reply.Succeeded
 }
 
-func (s *Sequences) serve(ctx context.Context, _ base.NodeID, r *counterRequest) (*counterReply, error) {
+func (s *Sequences) serve(ctx context.Context, from base.NodeID, r *counterRequest) (*counterReply, error) {
 	b, err := s.lock(ctx, r.ID)
 	if err != nil {
 		return nil, err
@@ -217,12 +217,18 @@ func (s *Sequences) serve(ctx context.Context, _ base.NodeID, r *counterRequest)
 		return new(counterReply), nil
 	}
 	s.observe(r.Setvals)
+	if r.Op == drawValues && from == s.transport.Self() { // its own statements hold none ahead
+		r.Values.Count = 1
+	}
 	for {
 		if server, err := s.checkServer(ctx, r, b); err != nil || server != 0 {
 			return &counterReply{Server: server}, err
 		}
 		reservedAt := b.reservedAt
 		reply, err := s.answer(ctx, r, b)
+		if err == nil && r.Op == drawValues {
+			b.lent += reply.Values.Count - 1
+		}
 		if err != nil || b.reservedAt == reservedAt {
 			return reply, err
 		}

@@ -23,7 +23,8 @@ type Draws struct {
 type drawnAhead struct {
 	sequence *Sequence
 	grant
-	used int64
+	used    int64
+	setvals uint64 // how many the node had seen before it asked for the grant
 }
 
 // ordered reports whether a sequence's values come from its server.
@@ -47,12 +48,16 @@ func (s *Sequences) Draw(ctx context.Context, d *Draws, sequence *Sequence) (int
 		a = &d.ahead[i]
 		want = min(max(a.used, d.Expected-a.used, 1), maxAhead)
 	}
+	setvals := s.setvals.Load()
+	if a.setvals != setvals {
+		s.giveBack(a)
+	}
 	if a.Count == 0 {
 		var err error
 		if a.grant, err = s.request(ctx, sequence, want); err != nil {
 			return 0, err
 		}
-		a.sequence = sequence
+		a.sequence, a.setvals = sequence, setvals
 	}
 	a.used++
 	return a.cut(1, a.sequence.Increment).First, nil
@@ -60,15 +65,19 @@ func (s *Sequences) Draw(ctx context.Context, d *Draws, sequence *Sequence) (int
 
 // GiveBack empties d. The values that are left over leave no gap, unless a later one has been drawn.
 func (s *Sequences) GiveBack(d *Draws) {
-	for _, a := range d.ahead {
-		if a.Count > 0 {
-			r := requestFor(returnValues, a.sequence)
-			r.Values = a.grant
-			_, _ = s.askNode(context.Background(), s.blockOf(r.ID).route.get(s.transport.Self()), r) // a gap does no harm
-		}
+	for i := range d.ahead {
+		s.giveBack(&d.ahead[i])
 	}
 	clear(d.ahead)
 	d.Expected, d.ahead = 0, d.ahead[:0]
+}
+
+func (s *Sequences) giveBack(a *drawnAhead) {
+	if a.Count > 0 {
+		r := requestFor(returnValues, a.sequence)
+		r.Values, a.grant = a.grant, grant{}
+		_, _ = s.askNode(context.Background(), s.blockOf(r.ID).route.get(s.transport.Self()), r) // a gap does no harm
+	}
 }
 
 // A route is a node's way to a sequence's server. One call is under way at a time, and all who wait meanwhile share the next.
