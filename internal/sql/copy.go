@@ -78,7 +78,8 @@ func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
 		if row == nil {
 			return tagOf(p.target.plan.Plan, count), writer.Close()
 		}
-		if row = row[:len(c.Columns)]; writer.IsLong(row) {
+		row = row[:len(c.Columns)]
+		if writer.IsLong(row) {
 			err = writer.LongRow(ctx, row)
 		} else {
 			err = p.run.Deliver(row, writer.Row)

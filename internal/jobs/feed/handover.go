@@ -64,7 +64,8 @@ func (h *handover) assignTurns() {
 	for i := 0; i < len(ready); i++ {
 		h.turns[ready[i]] = int32(i + 1)
 		for _, heir := range heirs[ready[i]] {
-			if awaited[heir]--; awaited[heir] == 0 {
+			awaited[heir]--
+			if awaited[heir] == 0 {
 				ready = append(ready, heir)
 			}
 		}

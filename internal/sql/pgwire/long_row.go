@@ -20,7 +20,8 @@ func (s *copySink) IsLong(row []datum.Datum) bool { return s.encoding == nil && 
 func (s *copySink) LongRow(ctx context.Context, row []datum.Datum) error {
 	c, length := s.conn, 0
 	for piece := range s.encoder.Pieces(row) {
-		if length += len(piece); length > maxLongRowBytes {
+		length += len(piece)
+		if length > maxLongRowBytes {
 			return pgerr.New(pgerr.ProgramLimitExceeded, "the text of a row is longer than 1 GB")
 		}
 		if err := cmp.Or(context.Cause(ctx), admission.Yield(ctx)); err != nil {

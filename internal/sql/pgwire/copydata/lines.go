@@ -170,7 +170,8 @@ func (r *lineReader) readLine() (bool, error) {
 			return true, err
 		}
 		r.raw = append(r.raw, fragment...)
-		if isEmpty = isEmpty && len(fragment) == 0; isEmpty && err == io.EOF {
+		isEmpty = isEmpty && len(fragment) == 0
+		if isEmpty && err == io.EOF {
 			return false, nil
 		}
 		switch err {

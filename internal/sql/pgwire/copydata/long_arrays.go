@@ -60,10 +60,12 @@ func (e *Encoder) yieldArray(column int, array datum.Datum, yield func([]byte) b
 			continue
 		}
 		text := e.print(column, datum.NewArray(some))
-		if text[0] = opening; left > 0 {
+		text[0] = opening
+		if left > 0 {
 			text = text[:len(text)-len("}")]
 		}
-		if e.appendEscaped(text); !yield(e.out) {
+		e.appendEscaped(text)
+		if !yield(e.out) {
 			return false
 		}
 		e.out, some, size, opening = e.out[:0], some[:0], 0, ','
@@ -143,7 +145,8 @@ func (r *lineReader) foldElements() {
 		text, i = append(text, b), i+length
 	}
 	some, err := r.parse(r.options.Columns[f.column].Type, string(append(text, '}')))
-	if f.stopped = err != nil || some.Len() == 0; f.stopped {
+	f.stopped = err != nil || some.Len() == 0
+	if f.stopped {
 		return
 	}
 	if f.arrays == nil {
