@@ -45,3 +45,22 @@ func TestASmallNodeBacksUpAndRestoresAnArrayWithALongText(t *testing.T) {
 	restoreWhole(t, options(c, dir))
 	expect(t, conn, digest, want)
 }
+
+func TestAnIncrementFindsRowsWithoutAKeyBesideALongArray(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "512MB"}})
+	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
+	chain.Incremental = true
+	conn.Do(`CREATE TABLE t (n int, words text[], flags bool[]); INSERT INTO t VALUES (0, ARRAY[E'\b\\b,"'], NULL)`)
+	for _, length := range []int{250000, 250001} {
+		conn.Do(`INSERT INTO t SELECT 1, ARRAY(SELECT E'\b\\b,"' FROM generate_series(1, 2000)), array_agg(true) FROM generate_series(1, $1::int)`, length)
+	}
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("UPDATE t SET n = n + 2 WHERE n = 0 OR cardinality(flags) = 250001")
+	const digest = "SELECT string_agg(concat_ws(' ', n, md5(words::text), cardinality(flags)), ', ' ORDER BY n) FROM t"
+	want := conn.Text(digest)
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t")
+	restoreWhole(t, chain)
+	expect(t, conn, digest, want)
+}

@@ -307,21 +307,10 @@ func (o *outcome) deleteByKey(ctx context.Context, conn *pgx.Conn, columns row) 
 
 // deleteByValue is deleteByKey for a table that has none. It scans the table, deletes all copies of a row, and has the rest inserted again.
 func (o *outcome) deleteByValue(ctx context.Context, conn *pgx.Conn, columns row) (lines []string, err error) {
-	var texts []string
-	for line, gain := range o.gained {
-		if gain < 0 {
-			values := slices.DeleteFunc(strings.Split(line, "\t"), func(value string) bool { return value == null })
-			texts = append(texts, "'"+toLiteral.Replace(strings.Join(values, ""))+"'")
-		}
-	}
 	if columns == nil {
 		columns = row{"''"}
 	}
-	var calls []string
-	for some := range slices.Chunk(columns, maxArguments) {
-		calls = append(calls, "concat("+strings.Join(some, ", ")+")")
-	}
-	deleted, err := o.deleteWhere(ctx, conn, strings.Join(calls, " || "), texts, columns) // which may match other rows too
+	deleted, err := o.deleteLost(ctx, conn, columns)
 	if err != nil {
 		return nil, err
 	}
