@@ -14,3 +14,5 @@ The test found a second place: a temporary sequence of that name made a `REFRESH
 **Cost.** One more walk over the tree of a view that has such a literal, when a statement is planned.
 
 Test: `TestTheLiteralsOfAnEarlierReleasesViewIgnoreTheReadersPath`.
+
+**Still open:** those releases stored no cast for a literal that only its context makes a `regtype`, or an array of names. Only binding the view finds it, so the binder would have to qualify it (`TestKnownBugAnOldViewsNameWithoutACastFollowsTheReadersPath`).
