@@ -52,11 +52,11 @@ func TestAnIncrementFindsRowsWithoutAKeyBesideALongArray(t *testing.T) {
 	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
 	chain.Incremental = true
 	conn.Do(`CREATE TABLE t (n int, words text[], flags bool[]); INSERT INTO t VALUES (0, ARRAY[E'\b\\b,"'], NULL)`)
-	for _, length := range []int{250000, 250001} {
-		conn.Do(`INSERT INTO t SELECT 1, ARRAY(SELECT E'\b\\b,"' FROM generate_series(1, 2000)), array_agg(true) FROM generate_series(1, $1::int)`, length)
+	for _, length := range []int{500000, 500001} {
+		conn.Do(`INSERT INTO t SELECT 1, ARRAY(SELECT E'\b\\b,"' FROM generate_series(1, 2000)), ARRAY(SELECT true FROM generate_series(1, $1::int))`, length)
 	}
 	must(backup.Backup(t.Context(), chain))
-	conn.Do("UPDATE t SET n = n + 2 WHERE n = 0 OR cardinality(flags) = 250001")
+	conn.Do("UPDATE t SET n = n + 2 WHERE n = 0 OR cardinality(flags) = 500001")
 	const digest = "SELECT string_agg(concat_ws(' ', n, md5(words::text), cardinality(flags)), ', ' ORDER BY n) FROM t"
 	want := conn.Text(digest)
 	must(backup.Backup(t.Context(), chain))
