@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"encoding/json"
+	"strings"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/etcdclient"
@@ -40,15 +41,35 @@ func (t *Table) checkSize() error {
 	return nil
 }
 
+// A restore keeps its progress in two small tables, which must fit beside those of a cluster that was full.
+const (
+	restorePrefix                    = "ledgerline_restore_"
+	restoreTables, restoreTableBytes = 2, 4 << 10
+)
+
 func (s *Schema) checkTotals() error {
-	total := 0
+	if s.checkTotalsWithout(0) == nil {
+		return nil
+	}
+	exempt := 0
+	for _, t := range s.tables {
+		if strings.HasPrefix(t.Name, restorePrefix) {
+			exempt++
+		}
+	}
+	return s.checkTotalsWithout(min(exempt, restoreTables))
+}
+
+// checkTotalsWithout leaves out some of a restore's tables.
+func (s *Schema) checkTotalsWithout(exempt int) error {
+	total := -exempt * restoreTableBytes
 	for _, size := range s.sizes {
 		total += size
 	}
 	switch {
-	case len(s.tables) > maxTables+builtInScopes:
+	case len(s.tables)-exempt > maxTables+builtInScopes:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a cluster can have at most %d tables", maxTables)
-	case len(s.byIndex) > maxIndexes:
+	case len(s.byIndex)-exempt > maxIndexes:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a cluster can have at most %d indexes, counting one for each table's rows", maxIndexes)
 	case total > maxCatalogBytes:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "the definitions of all tables and indexes would exceed %d bytes", maxCatalogBytes)

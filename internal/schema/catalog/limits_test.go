@@ -66,3 +66,16 @@ func TestATablesLimitCountsTheNamesThatItWillBeGiven(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFullCatalogHasRoomForTheTablesOfARestore(t *testing.T) {
+	e := Empty().Edit()
+	for i := range maxTables {
+		e.AddTable(orders(t, fmt.Sprint("t", i), nil))
+	}
+	for i, name := range []string{"ledgerline_restore_7", "ledgerline_restore_7_checks", "ledgerline_restore_8"} {
+		e.AddTable(orders(t, name, nil))
+		if err := e.Schema().checkTotals(); (err == nil) != (i < 2) {
+			t.Errorf("adding %s: %v", name, err)
+		}
+	}
+}

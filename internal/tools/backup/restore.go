@@ -14,7 +14,7 @@ import (
 
 // A restore may lose a connection during a commit, and may be killed and run again. So it records each
 // batch in a table of the cluster. The table is made first and dropped last, so it also marks the
-// cluster as half restored, and its name says from which backup.
+// cluster as half restored, and its name says from which backup. The catalog's limits know this prefix.
 const markerPrefix = "ledgerline_restore_"
 
 const (
