@@ -164,8 +164,10 @@ func (l *copyLoader) mayHaveBeenConverted() bool {
 		return false
 	case !sameColumns(l.committed.Copy.Columns, now.Copy.Columns): // the table remembers only its last rewrite
 		return true
-	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot:
+	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot && is.Rewritten.From != 0:
 		return false
+	case is.Rewritten.From != was.Primary().ID: // another came before it, or it has not kept its conversions
+		return true
 	}
 	return slices.ContainsFunc(is.Rewritten.Conversions, func(c catalog.Conversion) bool {
 		return slices.ContainsFunc(now.Copy.Columns, func(sent plan.Column) bool { return sent.Name == is.Columns[c.Slot].Name })
