@@ -71,6 +71,11 @@ func (s *Session) HasUsed(table catalog.TableID) bool {
 	return slices.ContainsFunc(s.entries, func(e held) bool { return e.Table == table && e.Kind == Implicit })
 }
 
+// HasRunAWrite reports whether one of the transaction's statements was a write, even of no row.
+func (s *Session) HasRunAWrite() bool {
+	return slices.ContainsFunc(s.entries, func(e held) bool { return e.Mode == RowExclusive && e.Kind == Implicit })
+}
+
 // Revision changes whenever another's lock may have come or gone. A snapshot that is older than a
 // lock is as good as a newer one, if this was the same before the snapshot as it is after the grant.
 func (s *Session) Revision() int64 { return s.service.mirror.Load().revision }
