@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -17,6 +18,9 @@ import (
 // entries in transit, and later for the compaction that rewrites the files.
 const diskSpaceFactor = 2
 
+// diskSpaceTimeout bounds the wait for a node whose disk hangs. A build that has no room fails later anyway.
+const diskSpaceTimeout = 10 * time.Second
+
 var errCannotLoad = pgerr.New(pgerr.DiskFull, "could not store the index: no space left on device")
 
 // A diskSpaceRequest fails unless the node has enough free disk space for its part of an index.
@@ -25,6 +29,8 @@ type diskSpaceRequest struct{ IndexBytes int64 }
 func (r *diskSpaceRequest) Wire(c *wire.Codec) { wire.Int(c, &r.IndexBytes) }
 
 func (s *Service) checkDiskSpace(ctx context.Context, indexBytes int64) error {
+	ctx, cancel := context.WithTimeout(ctx, diskSpaceTimeout)
+	defer cancel()
 	nodes := hosts(s.config.Placement, allShards(s.config.Placement))
 	for _, answer := range diskSpaceMethod.CallAll(ctx, s.config.Transport, nodes, &diskSpaceRequest{indexBytes}) {
 		if pgerr.Is(answer.Err, pgerr.DiskFull) {

@@ -25,6 +25,8 @@ const (
 	// fetch the entries later, which takes several times as long, and appends nothing to its log
 	// meanwhile.
 	minCopyGrace = 3 * time.Second
+	// replicasPoll is how often a delivery that waits looks whether the shard has another leader, or other replicas.
+	replicasPoll = 2 * time.Second
 )
 
 var errTooFewHolders = errors.New("too few replicas have the entries")
@@ -129,39 +131,52 @@ func (w *worker) markIngested(p sstSet, h *holders) error {
 	return w.Txns.MarkIngested(w.ctx, p.Shard, p.Index)
 }
 
-// deliver copies the files to all the replicas that lack them, side by side.
-// It returns nil if enough have them afterwards.
+// deliver copies the files to all the replicas that lack them, side by side. It returns nil if enough
+// have them afterwards. A copy that is needed may take any time, so deliver keeps asking which are needed.
 func (w *worker) deliver(h *holders, p sstSet, files []string) error {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	began := time.Now()
-	var lacking []base.NodeID
-	for _, node := range h.replicas {
-		if !h.have[node] {
-			lacking = append(lacking, node)
+	type outcome struct {
+		node base.NodeID
+		err  error
+	}
+	copying, ended := make(map[base.NodeID]bool), make(chan outcome)
+	var filesSent atomic.Int64
+	startCopies := func() {
+		for _, node := range h.replicas {
+			if !h.have[node] && !copying[node] {
+				copying[node] = true
+				go func() { ended <- outcome{node, w.copyTo(ctx, node, p, files, &filesSent)} }()
+			}
 		}
 	}
-	var copies sync.WaitGroup
-	var filesSent atomic.Int64
-	var mu sync.Mutex
+	beginGrace := sync.OnceFunc(func() { go cancelWhenStalled(ctx, cancel, &filesSent, max(time.Since(began), minCopyGrace)) })
 	failure := errTooFewHolders
-	for _, node := range lacking {
-		copies.Go(func() {
-			err := w.copyTo(ctx, node, p, files, &filesSent)
-			mu.Lock()
-			defer mu.Unlock()
-			h.have[node] = err == nil
-			if err != nil && !isPermanent(failure) {
-				failure = fmt.Errorf("copying entries to node %d: %w", node, err)
+	for startCopies(); len(copying) > 0; {
+		if h.enough() {
+			beginGrace()
+		}
+		select {
+		case o := <-ended:
+			delete(copying, o.node)
+			h.have[o.node] = o.err == nil
+			if o.err != nil && !isPermanent(failure) {
+				failure = fmt.Errorf("copying entries to node %d: %w", o.node, o.err)
 			}
-			if isPermanent(err) {
+			if isPermanent(o.err) {
 				cancel()
-			} else if h.enough() {
-				go cancelWhenStalled(ctx, cancel, &filesSent, max(time.Since(began), minCopyGrace))
 			}
-		})
+		case <-time.After(replicasPoll):
+			if h.enough() || ctx.Err() != nil {
+				continue
+			}
+			if now, err := w.findReplicas(h.have); err == nil {
+				*h = *now
+				startCopies()
+			}
+		}
 	}
-	copies.Wait()
 	if h.enough() && !isPermanent(failure) {
 		return nil
 	}

@@ -61,6 +61,7 @@ type pendingTask struct {
 	moves           int       // see steal
 	deliveringSince time.Time // zero unless its latest try is delivering
 	failures        map[base.NodeID]int
+	givenUp         []assignment // each node's last try that failed without ending
 	notBefore       time.Time
 	problem         string // why it is delayed, for waiting_for
 }
@@ -208,6 +209,7 @@ func (d *dispatcher) recordTry(shard base.ShardID, try uint64, out nodeResult, e
 	if i < 0 {
 		return
 	}
+	ended := pending.running[i]
 	pending.running = slices.Delete(pending.running, i, i+1)
 	switch {
 	case err == nil:
@@ -215,7 +217,7 @@ func (d *dispatcher) recordTry(shard base.ShardID, try uint64, out nodeResult, e
 		if d.onResult != nil {
 			d.onResult(out.result)
 		}
-		for _, loser := range pending.running {
+		for _, loser := range slices.Concat(pending.running, pending.givenUp) {
 			d.supersede(loser)
 		}
 		d.stragglers.finished(time.Now(), out.node)
@@ -228,6 +230,9 @@ func (d *dispatcher) recordTry(shard base.ShardID, try uint64, out nodeResult, e
 	default:
 		pending.problem = fmt.Sprintf("node %d failed: %v", out.node, err)
 		pending.failures[out.node]++
+		if err.Error() == errSidelined.Error() { // a report has only the text
+			pending.givenUp = append(slices.DeleteFunc(pending.givenUp, func(a assignment) bool { return a.Node == ended.Node }), ended)
+		}
 		if pending.failures[out.node] > 1 {
 			pending.notBefore = time.Now().Add(retryPause)
 		}

@@ -9,7 +9,11 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shard"
 )
+
+// errSidelined ends a try, but not its task, which a later try on that node would take over.
+var errSidelined = shard.ErrDiskHangs
 
 // handlePoll starts this node's tasks, and answers once all are done, one has failed, or MaxWait has passed.
 func (s *Service) handlePoll(ctx context.Context, request *pollRequest) (*pollReply, error) {
@@ -48,12 +52,14 @@ func (s *Service) handlePoll(ctx context.Context, request *pollRequest) (*pollRe
 	}
 	waits.Wait()
 
-	answer := &pollReply{Counters: local.counters()}
+	answer, sidelined := &pollReply{Counters: local.counters()}, s.config.Shards.Sidelined()
 	for i, t := range tasks {
 		if t.ended() {
 			answer.Ended = append(answer.Ended, t.report(mine[i]))
 		} else if t.delivering.Load() && s.onlyCopyIsFull(mine[i].Shard) {
 			answer.Ended = append(answer.Ended, taskReport{Shard: mine[i].Shard, Try: mine[i].Try, Final: errCannotLoad})
+		} else if sidelined {
+			answer.Ended = append(answer.Ended, taskReport{Shard: mine[i].Shard, Try: mine[i].Try, Problem: errSidelined.Error()})
 		} else if t.queued.Load() {
 			answer.Queued = append(answer.Queued, mine[i].Try)
 		} else if t.delivering.Load() {

@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/storage/spool"
 )
@@ -185,6 +186,10 @@ func (local *localWork) pull(ctx context.Context, node base.NodeID, request *pul
 
 // handlePull needs no pacing of its own, because its caller is paced.
 func (s *Service) handlePull(ctx context.Context, _ base.NodeID, request *pullRequest) (*pullReply, error) {
+	return shard.UnlessSidelined(ctx, s.config.Shards, func(ctx context.Context) (*pullReply, error) { return s.readPages(ctx, request) })
+}
+
+func (s *Service) readPages(ctx context.Context, request *pullRequest) (*pullReply, error) {
 	local := s.find(request.Job)
 	if local == nil {
 		return nil, errNoJob

@@ -57,6 +57,15 @@ func (s *stallDetector) keepsUp(synced, end raftlog.Position, now int64) bool {
 	return now >= s.healthyAt
 }
 
+// DiskHangs reports whether one write of the log has been going on for longer than any should.
+func (h *Host) DiskHangs() bool {
+	writing, _ := h.log.Writing()
+	return h.stalled.Load() && writing > bulkStallTicks*tickInterval
+}
+
+// DiskHangs is that of the replica's Host.
+func (g *Group) DiskHangs() bool { return g.host.DiskHangs() }
+
 // comparePeers has the transport find out whether a peer is slow, and gives it this node's disk delay. An
 // idle node spares itself that. So does one under a bulk load, which delays the nodes unevenly wherever
 // the leaders are.

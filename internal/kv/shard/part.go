@@ -76,8 +76,8 @@ func (h *Host) handleParts() {
 	copyPartMethod.Handle(t, func(ctx context.Context, _ base.NodeID, p *Part) (*wire.Empty, error) {
 		return nil, h.withReplica(p.Shard, func(m *machine) error { return m.ingester.copyPart(ctx, p) })
 	})
-	partFileMethod.Handle(t, h.servePartFile)
-	partVersionsMethod.Handle(t, h.servePartVersions)
+	partFileMethod.Handle(t, forJobs(h, h.servePartFile))
+	partVersionsMethod.Handle(t, forJobs(h, h.servePartVersions))
 }
 
 // CopyPart has a node's replica ingest a part that this node offers.

@@ -34,7 +34,7 @@ func (h *Host) handleRequests() {
 	shardapi.GetMethod.HandleInline(t, h.tryGet)
 	shardapi.ScanMethod.Handle(t, h.serveScan)
 	shardapi.ScanMethod.HandleInline(t, h.tryScan)
-	fetchMethod.Handle(t, h.serveFetch)
+	fetchMethod.Handle(t, forJobs(h, h.serveFetch))
 	VacuumMethod.Handle(t, h.serveVacuum)
 	holdsMethod.Handle(t, h.serveHolds)
 	h.handleParts()

@@ -73,12 +73,12 @@ func (db *DB) Replay(ctx context.Context, replays shard.Replays) (err error) {
 const maxReplayCalls = 32
 
 func (db *DB) replayAt(ctx context.Context, node base.NodeID, replays shard.Replays) error {
-	replies, err := shard.ReplayMethod.Call(ctx, db.transport, node, &replays)
+	replies, err := whileLeading(replays[0].Shard, shard.ReplayMethod).Call(ctx, db.transport, node, &replays)
 	answered := err == nil && len(*replies) == len(replays)
 	for i := range replays {
 		committed := answered && (*replies)[i].Status == shardapi.Committed
 		for !committed { // its leader is elsewhere, or was deposed before the entry committed
-			reply, err := ask(ctx, db, replays[i].Shard, shard.ReplayMethod, new(replays[i:i+1]))
+			reply, err := askForJob(ctx, db, replays[i].Shard, shard.ReplayMethod, new(replays[i:i+1]))
 			if err != nil {
 				return err
 			}
@@ -90,13 +90,13 @@ func (db *DB) replayAt(ctx context.Context, node base.NodeID, replays shard.Repl
 
 // LogPart returns once a part of a parent's versions is in a new shard's log.
 func (db *DB) LogPart(ctx context.Context, part *shard.Part) error {
-	_, err := ask(ctx, db, part.Shard, shard.LogPartMethod, part)
+	_, err := askForJob(ctx, db, part.Shard, shard.LogPartMethod, part)
 	return err
 }
 
 // Activate tells a new shard that it has all of its parent's versions, and gives it the rest of the parent's state.
 func (db *DB) Activate(ctx context.Context, child base.ShardID, inherited shard.Inheritance) error {
-	_, err := ask(ctx, db, child, shard.ActivateMethod, &shard.ActivateRequest{Shard: child, Inheritance: inherited})
+	_, err := askForJob(ctx, db, child, shard.ActivateMethod, &shard.ActivateRequest{Shard: child, Inheritance: inherited})
 	return err
 }
 
@@ -113,7 +113,7 @@ func (db *DB) Remove(ctx context.Context, id base.ShardID, index base.IndexID) e
 }
 
 func (db *DB) runIndexOp(ctx context.Context, req *shard.IndexOpRequest) (base.Timestamp, error) {
-	reply, err := ask(ctx, db, req.Shard, shard.IndexOpMethod, req)
+	reply, err := askForJob(ctx, db, req.Shard, shard.IndexOpMethod, req)
 	if err != nil {
 		return 0, err
 	}
@@ -125,7 +125,7 @@ func (db *DB) runIndexOp(ctx context.Context, req *shard.IndexOpRequest) (base.T
 
 // Status asks a shard's leader about the shard and the given indexes.
 func (db *DB) Status(ctx context.Context, id base.ShardID, indexes ...base.IndexID) (*shard.Report, error) {
-	return ask(ctx, db, id, shard.ReportMethod, &shard.ReportRequest{Shard: id, Indexes: indexes})
+	return askForJob(ctx, db, id, shard.ReportMethod, &shard.ReportRequest{Shard: id, Indexes: indexes})
 }
 
 // Sample asks a shard's leader for random entries of an index.
@@ -135,7 +135,7 @@ func (db *DB) Sample(ctx context.Context, req *shard.SampleRequest) (*shard.Samp
 		return nil, err
 	}
 	req.After = now.Latest
-	return ask(ctx, db, req.Shard, shard.SampleMethod, req)
+	return askForJob(ctx, db, req.Shard, shard.SampleMethod, req)
 }
 
 // Statuses is Status of every live shard. A shard that does not answer before ctx
