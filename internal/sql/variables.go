@@ -264,7 +264,10 @@ func (v *variables) importSnapshot(ctx context.Context, text string) error {
 	if err := v.block.engine.Leases.Confirm(ctx, false); err != nil { // or a node that was frozen would find it in the future
 		return err
 	}
-	if err := v.block.transaction(false).SetSnapshot(base.Timestamp(snapshot)); err != nil || !v.settings.PastDefinitions {
+	if err := v.block.transaction(false).SetSnapshot(base.Timestamp(snapshot)); err != nil {
+		return err
+	}
+	if err := v.block.engine.Txns.ConfirmImport(ctx, base.Timestamp(snapshot)); err != nil || !v.settings.PastDefinitions {
 		return err
 	}
 	return v.block.readPast(ctx, base.Timestamp(snapshot))

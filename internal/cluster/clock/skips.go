@@ -11,8 +11,9 @@ import (
 	"ledgerline/internal/base"
 )
 
-// A cold start follows the wall clock, and cannot tell a long outage from a clock that is fast. So etcd lists
-// the time that was skipped for that, and it does not count toward how long old versions of rows are kept.
+// A cold start follows the wall clock, and cannot tell a long outage from a clock that is fast. It also
+// begins above the timestamp limit, as does a time quorum whose members have restarted. So etcd lists the time that
+// may have been skipped, and it does not count toward how long old versions of rows are kept.
 
 // skipPrefix is followed by the time to which a cold start skipped. The value is the one that it skipped from.
 const skipPrefix = "clock/skips/"
@@ -22,10 +23,18 @@ type skip struct {
 	revision int64 // of etcd, at which it was recorded
 }
 
-// Skips are the stretches of cluster time that only a wall clock vouches for, the earliest first.
+// Skips are the stretches of cluster time that may not have passed, the earliest first.
 type Skips []skip
 
 func skipKey(to base.Timestamp) string { return fmt.Sprintf("%s%019d", skipPrefix, to) }
+
+// skipPast returns the skip to a time from the moment at which a timestamp limit was set.
+func skipPast(limit, to base.Timestamp) skip {
+	if limit == 0 {
+		return skip{}
+	}
+	return skip{from: limit.Add(-atMost(sampleLifetime) - limitHeadroom), to: to}
+}
 
 // record returns the writes that must precede any use of the time after the skip.
 func (s skip) record() []clientv3.Op {

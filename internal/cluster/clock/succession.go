@@ -161,7 +161,11 @@ func (c *Clock) succeed(ctx context.Context, v *view, nodes []base.NodeID) error
 	}
 	fault.Reach("clock.sealed")
 	unchanged := clientv3.Compare(clientv3.ModRevision(epochKey), "=", revision)
-	reply, err := c.plane.IdempotentTxn(ctx).If(unchanged).Then(clientv3.OpPut(epochKey, string(wire.Marshal(&next)))).Commit()
+	writes := []clientv3.Op{clientv3.OpPut(epochKey, string(wire.Marshal(&next)))}
+	if c.isAhead(next.start) { // it is then a timestamp limit, and a cold start from that has the same record
+		writes = append(writes, skipPast(next.start, next.start+1).record()...)
+	}
+	reply, err := c.plane.IdempotentTxn(ctx).If(unchanged).Then(writes...).Commit()
 	if err != nil {
 		return err
 	}

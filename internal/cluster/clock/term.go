@@ -197,7 +197,7 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 		wall = 0 // it has jumped, and to follow it would end every open snapshot
 	}
 	start := coldStart(limit, wall)
-	return newTimekeeper(term, start, rawtime.Now()), skip{from: limit, to: start.Earliest}, nil
+	return newTimekeeper(term, start, rawtime.Now()), skipPast(limit, start.Earliest), nil
 }
 
 // lastSeed leaves cluster time some decades before it overflows, which it does in 2262.

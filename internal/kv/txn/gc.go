@@ -16,6 +16,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
@@ -48,6 +49,7 @@ type OldestSlot func(_ context.Context, now base.Timestamp, _ Policy) (base.Time
 func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldestSnapshot func(context.Context) (base.Timestamp, error), oldestSlot OldestSlot) {
 	retention := plane.Cluster().Retention
 	retentionSeconds.Set(retention.Seconds())
+	proposeMethod.Handle(db.transport, db.answerProposal)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() {
@@ -61,20 +63,29 @@ func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldest
 					db.host.SetGCLimits(limits)
 					db.safePoint.Store(max(db.safePoint.Load(), int64(limits.SafePoint)))
 					db.resolvedBefore.Store(max(db.resolvedBefore.Load(), int64(limits.ResolvedBefore)))
+					db.snapshots.decided.Store(change.Revision)
 				}
 			}
 		})
 	})
 	period := min(max(retention/4, minGCPeriod), plane.ScaleInterval(maxGCPeriod))
 	plane.Lead(ctx, gcCoordinatorRole, func(ctx context.Context, term control.Term) {
+		proposer := proposer{db: db, plane: plane}
 		for async.Sleep(ctx, period) {
 			limits, err := db.computeLimits(ctx, plane, oldestSnapshot, oldestSlot)
+			if err == nil {
+				limits.SafePoint, err = proposer.propose(ctx, limits.SafePoint)
+			}
+			if err == nil {
+				limits.SafePoint, err = Retention{db, plane}.settle(ctx, limits.SafePoint)
+			}
 			if err == nil {
 				_, err = plane.Txn(ctx).If(term.Guard()).Then(clientv3.OpPut(limitsKey, string(wire.Marshal(&limits)))).Commit()
 			}
 			if err != nil && ctx.Err() == nil {
 				slog.Warn("cannot advance the GC safe point", "error", err)
 			}
+			fault.Reach("txn.gc-published")
 		}
 	})
 }
@@ -99,16 +110,13 @@ func (db *DB) computeLimits(ctx context.Context, plane *control.Plane, oldestSna
 	} else if oldest != 0 {
 		limits.SafePoint = min(limits.SafePoint, oldest)
 	}
-	// A snapshot is retained while it is still open, so reading in this order cannot miss it.
-	retained, skips, err := Retention{db, plane}.read(ctx, now.Earliest)
+	// A retained snapshot is imported before it is released, so this must precede the proposal.
+	retained, _, err := Retention{db, plane}.read(ctx, now.Earliest)
 	if err != nil {
 		return shard.GCLimits{}, err
 	}
 	for snapshot := range retained {
 		limits.SafePoint = min(limits.SafePoint, snapshot)
-	}
-	if err := skips.Forget(ctx, plane, limits.SafePoint); err != nil {
-		return shard.GCLimits{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxGCPeriod)
 	defer cancel()

@@ -57,6 +57,23 @@ func (r Retention) Retain(ctx context.Context, snapshot base.Timestamp, duration
 	return err
 }
 
+// settle lowers a safe point to the retained snapshots, and forgets the skips before the result. A snapshot is
+// retained while it is still open, so none is missed if the open ones have been looked at before.
+func (r Retention) settle(ctx context.Context, safePoint base.Timestamp) (base.Timestamp, error) {
+	now, err := r.DB.clock.Now()
+	if err != nil {
+		return 0, err
+	}
+	retained, skips, err := r.read(ctx, now.Earliest)
+	if err != nil {
+		return 0, err
+	}
+	for snapshot := range retained {
+		safePoint = min(safePoint, snapshot)
+	}
+	return safePoint, skips.Forget(ctx, r.Plane, safePoint)
+}
+
 // read returns the snapshots that are retained at a time, and deletes the records of the others.
 // It also returns the skips of cluster time, which it has not counted.
 func (r Retention) read(ctx context.Context, now base.Timestamp) (map[base.Timestamp]bool, clock.Skips, error) {

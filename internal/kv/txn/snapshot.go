@@ -2,6 +2,7 @@ package txn
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
@@ -13,6 +14,9 @@ type openSnapshots struct {
 	mu    sync.Mutex
 	times []base.Timestamp // 0 in a free slot
 	free  []int
+
+	proposed proposal     // the highest that may have no outcome yet: see imports.go
+	decided  atomic.Int64 // the revision of the last GC limits
 }
 
 // SetSnapshot sets the time that reads see, and keeps the versions of that
