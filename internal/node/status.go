@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/schema/catalog"
 )
 
 const (
@@ -49,6 +50,11 @@ type selfReport struct {
 	SetAside  bool `json:"set_aside,omitempty"`
 	KeptAside bool `json:"kept_aside,omitempty"`
 
+	// SuspectIndexes counts those that a lost write has made invalid, and UnfitIndexes the other unique ones that refuse new values.
+	SuspectIndexes int `json:"suspect_indexes,omitempty"`
+	UnfitIndexes   int `json:"unfit_indexes,omitempty"`
+
+	DiskHangs          bool      `json:"disk_hangs,omitempty"`
 	DiskFull           bool      `json:"disk_full,omitempty"`
 	Damaged            bool      `json:"damaged,omitempty"`
 	BrokenReplicas     int       `json:"broken_replicas,omitempty"`
@@ -80,7 +86,10 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 		_, broken := n.replicas.Condition()
 		report.Serving, report.BrokenReplicas = n.leases.Check() == nil, len(broken)
 		report.ReplicasAwait = n.addressesOf(r.Context(), slices.Sorted(maps.Keys(n.replicas.Awaited())))
-		report.TimeMembers = n.clock.Members()
+		report.TimeMembers, report.DiskHangs = n.clock.Members(), n.replicas.DiskHangs()
+		if report.Serving {
+			report.countInvalidIndexes(n.leases.Latest())
+		}
 		if report.Serving && n.lacksTimeQuorum(r.Context()) {
 			report.TimeAwaits = n.addressesOf(r.Context(), report.TimeMembers)
 		}
@@ -90,6 +99,20 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(report)
+}
+
+func (r *selfReport) countInvalidIndexes(schema *catalog.Schema) {
+	for _, table := range schema.Tables() {
+		for _, index := range table.Indexes {
+			switch {
+			case !index.State.Reads() || schema.Superseded(index):
+			case schema.Suspect(index):
+				r.SuspectIndexes++
+			case index.Unique && schema.Invalid(index).MisplacesRows():
+				r.UnfitIndexes++
+			}
+		}
+	}
 }
 
 func (n *node) lacksTimeQuorum(ctx context.Context) bool {

@@ -29,7 +29,7 @@ const (
 // Health is the verdict on a cluster.
 type Health string
 
-// A degraded cluster answers every request, but needs attention. One that is not serving has a
+// A degraded cluster needs attention, and may fail some writes. One that is not serving has a
 // shard that answers nothing, or has no node that takes statements.
 const (
 	Healthy    Health = "healthy"
@@ -55,6 +55,9 @@ type selfReport struct {
 	TimeAwaits         []string  `json:"time_awaits"`
 	TimeMembers        []int64   `json:"time_members"`
 	DiskFull           bool      `json:"disk_full"`
+	DiskHangs          bool      `json:"disk_hangs"`
+	SuspectIndexes     int       `json:"suspect_indexes"`
+	UnfitIndexes       int       `json:"unfit_indexes"`
 	Damaged            bool      `json:"damaged"`
 	EtcdUnusable       string    `json:"etcd_unusable"`
 	SetAside           bool      `json:"set_aside"`
@@ -214,6 +217,7 @@ func (s *survey) judge() {
 		s.judgeNode(s.reports[address])
 	}
 	s.judgeShards()
+	s.judgeIndexes()
 	s.judgeZones()
 }
 
@@ -289,12 +293,7 @@ func (s *survey) removal(address string) string {
 }
 
 func (s *survey) judgeAbsences() {
-	for _, node := range s.Nodes {
-		if !node.Live && node.State != "removed" {
-			s.note(Degraded, s.name(node.Address)+" is down.",
-				fmt.Sprintf(startIt, "it"), "If it is gone for good:\n"+s.removal(node.Address))
-		}
-	}
+	s.judgeDownNodes()
 	switch serving := slices.ContainsFunc(slices.Collect(maps.Values(s.reports)), func(r selfReport) bool { return r.Serving }); {
 	case s.sqlError == nil:
 	case serving || len(s.reports) == 0:
@@ -314,6 +313,9 @@ func (s *survey) judgeNode(r selfReport) {
 	}
 	if r.DiskFull {
 		s.note(Degraded, name+" has a full disk.", "Give it space. It returns by itself.")
+	}
+	if r.DiskHangs {
+		s.note(Degraded, name+" has a disk that hangs. Writes wait if most copies of their shard do.", "It returns by itself when the disk does. Otherwise stop it, and start it on another disk, with an empty directory.")
 	}
 	if r.Damaged {
 		s.note(Degraded, name+" has a corrupt file.", "It rebuilds its store by itself, once all its peers are up.")
@@ -357,6 +359,22 @@ func (s *survey) judgeShards() {
 	if lacking > 0 {
 		s.note(Degraded, fmt.Sprintf("%d of %d shards are under-replicated.", lacking, len(s.Shards)),
 			"Do not restart another node meanwhile. Copies are rebuilt after --dead-after, if there are nodes to hold them.")
+	}
+}
+
+// judgeIndexes reports the invalid indexes that wait for the operator, or fail writes.
+func (s *survey) judgeIndexes() {
+	var suspect, unfit int
+	for _, r := range s.reports {
+		suspect, unfit = max(suspect, r.SuspectIndexes), max(unfit, r.UnfitIndexes)
+	}
+	if suspect > 0 {
+		s.note(Degraded, fmt.Sprintf("%d indexes are invalid, because a shard has lost writes. A write that needs one for a constraint fails.", suspect),
+			"Finish your restarts, and then run REINDEX TABLE on each of these:\nSELECT DISTINCT table_name FROM ledgerline.indexes WHERE invalid = 'a shard has lost writes'")
+	}
+	if unfit > 0 {
+		s.note(Degraded, fmt.Sprintf("%d unique indexes cannot judge new values, so writes that need them wait, or fail.", unfit),
+			"They are being rebuilt. ledgerline.indexes says why, and ledgerline.jobs how far that has come, or on which value it fails.")
 	}
 }
 

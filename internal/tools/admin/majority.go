@@ -1,0 +1,40 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+)
+
+// needed returns the nodes that are down, and have a copy of a shard whose live copies are no majority.
+// Copies are rebuilt only under a leader, so to remove such a node mends nothing.
+func (s *survey) needed() map[int64]bool {
+	live, needed := map[int64]bool{}, map[int64]bool{}
+	for _, node := range s.Nodes {
+		live[node.ID] = node.Live
+	}
+	for _, shard := range s.Shards {
+		down := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id int64) bool { return live[id] })
+		if 2*len(down) >= len(shard.Replicas) {
+			for _, id := range down {
+				needed[id] = true
+			}
+		}
+	}
+	return needed
+}
+
+func (s *survey) judgeDownNodes() {
+	needed := s.needed()
+	for _, node := range s.Nodes {
+		name, start := s.name(node.Address), fmt.Sprintf(startIt, "it")
+		switch removed := node.State == "removed"; {
+		case needed[node.ID] && removed:
+			s.note(Degraded, name+" has been removed, but shards that have lost most of their copies still need its vote.", start,
+				"Stop it again once it has no replicas left. If its address cannot be had, restore a backup.")
+		case needed[node.ID]:
+			s.note(Degraded, name+" is down.", start, "Do not remove it now: some of its shards have no majority, and so cannot be rebuilt elsewhere.")
+		case !node.Live && !removed:
+			s.note(Degraded, name+" is down.", start, "If it is gone for good:\n"+s.removal(node.Address))
+		}
+	}
+}
