@@ -22,9 +22,10 @@ var ErrDiskHangs = errors.New("its disk hangs")
 func (h *Host) Sidelined() (sidelined bool) {
 	for _, m := range h.machines.Range {
 		group := m.(*machine).group
-		if sidelined = group.DiskHangs() && group.Leader() != h.transport.Self(); !sidelined {
-			break
+		if !group.DiskHangs() || group.Leader() == h.transport.Self() {
+			return false
 		}
+		sidelined = true
 	}
 	return sidelined
 }
