@@ -48,7 +48,8 @@ func spentOn(t *testing.T, c *testcluster.Cluster, work func()) counts {
 // calls counts every message between nodes but Raft's, confirmations of the time, and
 // those that an idle cluster sends too.
 func (c counts) calls() float64 {
-	return c[allMessages] - c[raftFrames] - c.confirmations() - c[allMessages+`{method="clock.probe"}`] - c[allMessages+`{method="shard.report"}`]
+	idle := c[allMessages+`{method="clock.probe"}`] + c[allMessages+`{method="shard.report"}`] + c[allMessages+`{method="txn.propose-safe-point"}`]
+	return c[allMessages] - c[raftFrames] - c.confirmations() - idle
 }
 
 func (c counts) confirmations() float64 { return c[raises] + c[relayed] }
