@@ -34,6 +34,9 @@ func (c *cluster) hangInADelivery(conn *testcluster.Conn, victim *testcluster.No
 	victim.Point("backfill.ingest").Hold()
 	job := detach(conn)
 	c.eventually("every shard's files to arrive", func() bool { return victim.Point("backfill.ingest").Held() >= 3 })
+	victim.Point("shard.apply").Hold() // so its shards are not told when Raft deposes them
+	defer victim.Point("shard.apply").Release()
+	c.eventually("every shard to stop applying", func() bool { return victim.Point("shard.apply").Held() >= 3 })
 	c.setFault("node.cannot-lead", false)
 	victim.SetFault("disk.hung", true)
 	defer victim.SetFault("disk.hung", false)
@@ -101,7 +104,9 @@ func (c *cluster) hangInASplit(conn *testcluster.Conn, victim *testcluster.Node)
 	c.awaitLeading(conn, victim)
 	c.hold("split.begun")
 	job := conn.Int("SELECT ledgerline.split_shards(6)")
-	c.awaitHeld("split.begun")
+	c.eventually("the new shards, which take all their nodes to found", func() bool {
+		return c.hits("split.founded") >= 3 && c.hits("split.begun") >= 3
+	})
 	victim.SetFault("disk.hung", true)
 	defer victim.SetFault("disk.hung", false)
 	c.release("split.begun")

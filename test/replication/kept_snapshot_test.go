@@ -50,7 +50,7 @@ func TestAnImportedSnapshotOutlastsItsKeeper(t *testing.T) {
 	awaitSafePoints(coordinator)
 	importer.Do("TABLE t")
 
-	// An import that comes just too late for the coordinator may be refused, but not accepted and then lost.
+	// An import or a retention that comes just too late may be refused, but not accepted and then lost.
 	published, asked := coordinator.Point("txn.gc-published"), coordinator.Point("txn.gc-asked")
 	published.Hold()
 	published.AwaitHeld()
@@ -61,19 +61,25 @@ func TestAnImportedSnapshotOutlastsItsKeeper(t *testing.T) {
 	asked.AwaitHeld()
 	awaiting := node.Point("txn.awaiting-safe-point")
 	late := importer.Go(importIt)
-	testcluster.Eventually(t, "the import to wait, or to end", func() error {
-		if awaiting.Hits() == 0 && len(late) == 0 {
+	lateRetention := coordinator.Connect().Go("SELECT ledgerline.retain_snapshot($1, 3600)", snapshot)
+	testcluster.Eventually(t, "both to wait, or to end", func() error {
+		if awaiting.Hits()+len(late) == 0 || coordinator.Point("txn.awaiting-safe-point").Hits()+len(lateRetention) == 0 {
 			return errors.New("not yet")
 		}
 		return nil
 	})
 	asked.Release()
-	if err := <-late; err == nil {
-		awaitSafePoints(coordinator)
-		importer.Do("TABLE t")
-	} else if testcluster.Code(err) != pgerr.SnapshotTooOld {
-		t.Errorf("the late import ended with %v", err)
+	check := func(err error, conn *testcluster.Conn, read string) {
+		t.Helper()
+		if err == nil {
+			awaitSafePoints(coordinator)
+			conn.Do(read)
+		} else if testcluster.Code(err) != pgerr.SnapshotTooOld {
+			t.Error(err)
+		}
 	}
+	check(<-late, importer, "TABLE t")
+	check(<-lateRetention, keeper, importIt+"; TABLE t")
 }
 
 func TestRestartsEndNoRetainedSnapshotEarly(t *testing.T) {

@@ -66,6 +66,12 @@ func (h *Host) DiskHangs() bool {
 // DiskHangs is that of the replica's Host.
 func (g *Group) DiskHangs() bool { return g.host.DiskHangs() }
 
+// FollowsAnother reports whether Raft knows of a leader on another node.
+func (g *Group) FollowsAnother() bool {
+	leader := g.Leader()
+	return leader != 0 && leader != g.host.self
+}
+
 // comparePeers has the transport find out whether a peer is slow, and gives it this node's disk delay. An
 // idle node spares itself that. So does one under a bulk load, which delays the nodes unevenly wherever
 // the leaders are.

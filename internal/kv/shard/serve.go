@@ -126,7 +126,9 @@ func (h *Host) serveAsLeader(shard base.ShardID, serve func(*leader) error) (red
 	err = h.withReplica(shard, func(m *machine) error {
 		m.group.CountRequest()
 		err := errNotLeader
-		m.ifLeader(func(l *leader) { err = serve(l) })
+		if !m.group.FollowsAnother() { // the machine learns that only between entries, which a disk can hold up
+			m.ifLeader(func(l *leader) { err = serve(l) })
+		}
 		if err := m.redirectIfCorrupt(err); !needsRedirect(err) {
 			return err
 		}

@@ -80,6 +80,7 @@ func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldest
 				limits.SafePoint, err = Retention{db, plane}.settle(ctx, limits.SafePoint)
 			}
 			if err == nil {
+				fault.Reach("txn.gc-asked")
 				_, err = plane.Txn(ctx).If(term.Guard()).Then(clientv3.OpPut(limitsKey, string(wire.Marshal(&limits)))).Commit()
 			}
 			if err != nil && ctx.Err() == nil {

@@ -48,8 +48,8 @@ func (db *DB) answerProposal(_ context.Context, p *proposal) (*proposal, error) 
 	return &answer, nil
 }
 
-// ConfirmImport is called once a transaction has set a snapshot from the past. If it returns nil, the
-// GC safe point stays at or below that snapshot for as long as it is open.
+// ConfirmImport is called once a snapshot from the past has been opened or retained. If it returns nil,
+// the GC safe point stays at or below that snapshot for as long as that lasts.
 func (db *DB) ConfirmImport(ctx context.Context, snapshot base.Timestamp) error {
 	open := &db.snapshots
 	open.mu.Lock()
@@ -110,7 +110,6 @@ func (p *proposer) propose(ctx context.Context, safePoint base.Timestamp) (base.
 			allAnswer = allAnswer && answer.Err == nil
 		}
 	}
-	fault.Reach("txn.gc-asked")
 	for len(p.recent) > 0 && time.Since(p.recent[0].at) >= leasePeriod {
 		p.aged, p.recent = p.recent[0].safePoint, p.recent[1:]
 	}

@@ -31,7 +31,7 @@ type Retention struct {
 }
 
 // Retain keeps the GC safe point at or below a snapshot for a duration from now. A duration of zero
-// releases it. To be certain that it is not too late, the caller must have the snapshot open or retained.
+// releases it. It fails with 72000 if it comes too late.
 func (r Retention) Retain(ctx context.Context, snapshot base.Timestamp, duration time.Duration) error {
 	key := fmt.Sprint(retainedPrefix, int64(snapshot))
 	now, err := r.DB.clock.Now()
@@ -53,7 +53,13 @@ func (r Retention) Retain(ctx context.Context, snapshot base.Timestamp, duration
 	if !retained[snapshot] && len(retained) >= maxRetained {
 		return pgerr.New(pgerr.ProgramLimitExceeded, "at most %d snapshots can be retained", maxRetained)
 	}
-	_, err = r.Plane.Put(ctx, key, fmt.Sprint(int64(now.Latest.Add(duration))))
+	if _, err := r.Plane.Put(ctx, key, fmt.Sprint(int64(now.Latest.Add(duration)))); err != nil {
+		return err
+	}
+	err = r.DB.ConfirmImport(ctx, snapshot)
+	if pgerr.Is(err, pgerr.SnapshotTooOld) {
+		_, _ = r.Plane.Delete(ctx, key) // or else it holds the safe point until it expires
+	}
 	return err
 }
 
