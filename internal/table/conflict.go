@@ -258,7 +258,7 @@ func (s *Statement) lockRowOf(ctx context.Context, c uniqueKey, entry txn.Entry)
 
 // upserts is where a transaction has looked for conflicts. Its commit must not report a duplicate that ON CONFLICT would have handled.
 type upserts struct {
-	arbiters []base.IndexID  // the indexes in which any of its statements has
+	arbiters []base.IndexID  // the indexes in which any of its statements has, by LockName
 	schema   *catalog.Schema // under which an autocommit statement has, or nil
 }
 
@@ -267,8 +267,8 @@ func (u *upserts) note(arbiters []*catalog.Index, schema *catalog.Schema, autoco
 		u.schema = schema
 	}
 	for _, arbiter := range arbiters {
-		if !u.lookedIn(arbiter.ID) {
-			u.arbiters = append(u.arbiters, arbiter.ID)
+		if !u.lookedIn(arbiter.LockName()) {
+			u.arbiters = append(u.arbiters, arbiter.LockName())
 		}
 	}
 }

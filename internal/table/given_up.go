@@ -4,7 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/expr"
@@ -12,6 +15,7 @@ import (
 
 // A client may use a key as a lock: it inserts a row, does its work, and deletes the row before COMMIT.
 // No write is left of that. So the commit has a check of the key, for which its shard confirms the lock.
+// It also leaves a mark, for any block that had the key before and has lost its lock.
 
 // addGivenUpKeys adds those checks, for the keys and unique values that the transaction has taken and no longer has.
 func (d *derivation) addGivenUpKeys() error {
@@ -72,12 +76,20 @@ func (d *derivation) addGivenUp(index *codec.Index, replaced []*writeset.Write) 
 			delete(givenUp, string(value))
 		}
 	}
+	shared, _ := d.schema.Published().IndexByID(index.ID)
+	marks := shared != nil && d.db.reached(wire.V6)
 	for _, value := range slices.Sorted(maps.Keys(givenUp)) {
 		key, err := d.db.locate(index, []byte(value))
 		if err != nil {
 			return err
 		}
 		d.addOnce(txn.Write{Key: key, Op: txn.Check, Expect: txn.Absent})
+		if marks {
+			key.Index, key.Bytes = store.ReferenceIndex, shardapi.GivenUpMark(index.LockName(), key.Bytes)
+			before := len(d.batch.Writes)
+			d.addOnce(txn.Write{Key: key, Op: txn.Delete})
+			d.unreadable += txn.Charge(d.batch.Writes[before:])
+		}
 	}
 	return nil
 }

@@ -80,6 +80,12 @@ func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error 
 		}
 		var copies map[string]base.Timestamp
 		err := cmp.Or(t.AwaitDependencies(ctx), t.checkFiredAll(schema, buffered))
+		if err == nil && buffered.Rows() > 0 { // a rival's traces would be in the old indexes, where the commit does not look
+			var lost bool
+			if lost, err = t.kv.HasLostFreeKeys(ctx); lost {
+				return errCannotFollow(table)
+			}
+		}
 		if err == nil {
 			copies, err = t.moveLocks(ctx, buffered, format)
 		}

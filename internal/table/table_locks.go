@@ -5,9 +5,12 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/writeset"
 )
 
 // CheckUnwritten fails if the transaction keeps a snapshot, and a table has been written since.
@@ -36,7 +39,7 @@ func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 		WithHint("Use READ COMMITTED, or begin the transaction with LOCK TABLE.")
 }
 
-// A commit has no write and no check in a table that its transaction has rewritten, truncated or dropped. So it would not notice
+// A commit has no write in a table that its transaction has rewritten, truncated or dropped. So it would not notice
 // that another had changed a row there, or given it a child, after a loss of its lock. The leaders are asked instead.
 
 // confirmBeforeRewrite asks them once the table's writers are kept out, so that no election during the rewrite fails it.
@@ -54,15 +57,21 @@ func (t *Txn) confirmBeforeRewrite(ctx context.Context, table *catalog.Table) er
 // confirmReplaced asks them before the commit, if there is any other such table that others can see.
 func (t *Txn) confirmReplaced(ctx context.Context) error {
 	for _, buffered := range t.buffer.Tables() {
-		id := buffered.Primary.ID
-		if !t.replacedByItself(id) || t.session.isFenced() && slices.Contains(t.loading.confirmed, id) {
-			continue
-		}
-		if shared, _ := t.ddl.schema.Published().IndexByID(id); shared != nil {
+		if t.replacesShared(buffered) {
+			defer fault.Reach("table.replaced-confirmed")
 			return t.requireRowLocks(ctx)
 		}
 	}
 	return nil
+}
+
+func (t *Txn) replacesShared(buffered *writeset.Table) bool {
+	id := buffered.Primary.ID
+	if !t.replacedByItself(id) || t.session.isFenced() && slices.Contains(t.loading.confirmed, id) {
+		return false
+	}
+	shared, _ := t.ddl.schema.Published().IndexByID(id)
+	return shared != nil
 }
 
 func (t *Txn) requireRowLocks(ctx context.Context) error {
@@ -73,14 +82,34 @@ func (t *Txn) requireRowLocks(ctx context.Context) error {
 	return err
 }
 
-// checkNotRotated fails if another transaction has given a written table's name to another table. That waits for no
-// writer, and its client may have archived the old table by now, since nobody can name it any more.
-func checkNotRotated(schema *catalog.Schema, written *catalog.Table) error {
-	if heir := schema.Published().Object(written.FullName()); heir != nil && heir.ID != written.ID && heir.IsTable() && schema.TableByID(written.ID) != nil && !schema.Drafts(written.ID) {
-		return pgerr.New(pgerr.SerializationFailure, "could not serialize access: another table has replaced %q since the transaction wrote to it", written.Name).
-			WithHint("The transaction might succeed if retried.")
+// addReplacedChecks is for a loss after that question. The table is offline by then, so no rival can commit a write there. But one
+// that was waiting can get a row's lock, and commit. The checks are smaller than the writes that they stand for, and do not count toward the commit's size.
+func (d *derivation) addReplacedChecks() error {
+	start := len(d.batch.Writes)
+	for _, buffered := range d.buffer.Tables() {
+		if !d.replacesShared(buffered) || d.schema.Published().TableByID(buffered.ID).Primary().ID != buffered.Primary.ID {
+			continue
+		}
+		for row := range d.buffer.LockedRows() {
+			if row.Table != buffered {
+				continue
+			}
+			key, err := d.db.locate(buffered.Primary, row.Key)
+			if err != nil {
+				return err
+			}
+			if check := d.addOnce(txn.Write{Key: key, Op: txn.Check, Expect: row.Expectation()}); check.Expect == txn.Present {
+				check.Expect = row.Expectation()
+			}
+		}
 	}
+	d.unreadable += txn.Charge(d.batch.Writes[start:])
 	return nil
+}
+
+// refusesReplaced reports whether one of those checks has met a rival.
+func (c *commit) refusesReplaced(refusal *txn.Refusal) bool {
+	return c.replacedByItself(refusal.Key.Index) && slices.Contains([]shardapi.Reason{txn.Changed, txn.Missing, txn.LockHeld}, refusal.Reason)
 }
 
 // countRows also returns when the newest row was written.

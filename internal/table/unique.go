@@ -22,7 +22,7 @@ type uniqueKey struct {
 
 func (db *DB) newUniqueKey(table *codec.Table, index *codec.Index, value []byte) (uniqueKey, error) {
 	key, err := db.locate(index, value)
-	return uniqueKey{table, index, txn.Lock{Key: key, Prefix: !index.Primary}}, err
+	return uniqueKey{table, index, txn.Lock{Key: key, Prefix: !index.Primary, LockedAs: index.LockedAs}}, err
 }
 
 // A keyName identifies a key or a unique value in a map.

@@ -18,6 +18,8 @@ type usedDefinitions struct {
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
+	firstWrites       []firstWrite     // see first_write.go
+	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
 }
 
 // noteRead remembers the name under which others know a table that a block reads.
@@ -66,6 +68,9 @@ func (u *usedDefinitions) checkNotFollowed(table *catalog.Table, start int) erro
 // openToWrite returns a table's part of the write set. That knows only the first definition, so a later one is noted if it fires less.
 func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	t, u := s.txn.buffer.Open(format), &s.txn.used
+	if t.Rows() == 0 {
+		u.noteFirstWrite(t, s.schema.Published(), s.snapshot)
+	}
 	if t.Table != format && t.GainsTriggers(format.Table) && !s.schema.Drafts(t.ID) && !slices.Contains(u.lackedTriggers, format.Table) {
 		u.lackedTriggers = append(u.lackedTriggers, format.Table)
 	}

@@ -1,12 +1,10 @@
 package txn
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -75,12 +73,10 @@ func TestABlockCommitsKeysThatItGaveUpOrPassedOn(t *testing.T) {
 	}
 }
 
-// The rival leaves no trace, and a commit that only inserts confirms no lock, so that a load outlasts a failover.
-func TestKnownBugABlockKeepsAKeyThatARivalHadMeanwhile(t *testing.T) {
+func TestABlockCannotKeepAKeyThatARivalHadMeanwhile(t *testing.T) {
 	t.Parallel()
-	var bug error
-	if overtake(t, fmt.Sprintf(takeKey, 0, 0))[0].Try("commit") == nil {
-		bug = errors.New("two blocks held one key at once, and both committed")
-	}
-	knownbug.Expect(t, bug)
+	holders := overtake(t, fmt.Sprintf(takeKey, 0, 100), fmt.Sprintf(takeKey, 101, 1), fmt.Sprintf(takeKey, 102, 102))
+	holders[0].Fails(pgerr.SerializationFailure, "commit")
+	holders[1].Fails(pgerr.SerializationFailure, "commit")
+	holders[2].Do("commit")
 }

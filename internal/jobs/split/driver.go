@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/store"
@@ -248,7 +249,11 @@ func (d *driver) route(ctx context.Context, versions []shard.Copied, take func(t
 	for i := range versions {
 		v := &versions[i]
 		hash, readable, err := d.hash(ctx, v.Index, v.Key)
-		if target, found := slices.BinarySearch(d.targets, d.ownerOf(hash)); readable && found {
+		if shardapi.IsGivenUpMark(v.Index, v.Key) { // it has no hash
+			for target := 0; target < len(d.targets) && err == nil; target++ {
+				err = take(target, v)
+			}
+		} else if target, found := slices.BinarySearch(d.targets, d.ownerOf(hash)); readable && found {
 			err = take(target, v)
 		}
 		if err != nil {

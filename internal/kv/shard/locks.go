@@ -16,17 +16,18 @@ import (
 
 // lockedOut refuses an attempt that would write a key or a unique value that another
 // transaction has locked.
-func (l *leader) lockedOut(a *shardapi.Attempt) *shardapi.Refusal {
+func (l *leader) lockedOut(in *intent) *shardapi.Refusal {
 	if l.locks.Len() == 0 {
 		return nil
 	}
+	a := in.Attempt
 	for w := range a.Writes.All() {
 		span, latched := latchSpan(&w)
 		after := locktable.Ended
 		if w.Expect == shardapi.Tentative {
 			after = locktable.Prepared
 		}
-		if latched && l.locks.Blocks(span.Index, span.Start, a.Txn, after) || l.isMarkLocked(&w, a.Txn) || l.hasRival(&w, a.Txn) {
+		if latched && (l.locks.Blocks(span.Index, span.Start, a.Txn, after) || l.isLockedAsOlder(in, span)) || l.isMarkLocked(&w, a.Txn) || l.hasRival(&w, a.Txn) {
 			refusal := &shardapi.Refusal{Reason: shardapi.LockHeld, Key: shardapi.Key{Shard: l.id, Index: w.Index, Bytes: w.Bytes}}
 			if w.IsUniquePut() {
 				refusal.Other = span.Start
@@ -155,7 +156,12 @@ func (l *leader) vouchesFor(txn shardapi.ID, tenure shardapi.Tenure, key shardap
 	} else if tenure.ForUpdate {
 		mode = locktable.Update
 	}
-	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore && l.locks.HadNoRival(key.Index, key.Bytes, txn, mode)
+	return l.heldUntilThisTerm(txn, tenure) && l.locks.HadNoRival(key.Index, key.Bytes, txn, mode)
+}
+
+// heldUntilThisTerm reports whether a transaction had its locks until the last leader's term ended.
+func (l *leader) heldUntilThisTerm(txn shardapi.ID, tenure shardapi.Tenure) bool {
+	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore
 }
 
 // breakLocks releases the locks of a transaction that may still be running. It first logs
@@ -225,7 +231,7 @@ func (l *leader) lockOne(ctx context.Context, req *shardapi.LockRequest, target 
 	if !target.Mode.IsOfRows() {
 		return l.lockInMode(ctx, request, target)
 	}
-	holder, err = l.acquire(ctx, target.Key, request, req.Wait == shardapi.Block)
+	holder, err = l.acquireAll(ctx, target, request, req.Wait == shardapi.Block)
 	if err != nil || holder != req.Txn {
 		return shardapi.LockedEntry{Skipped: true}, holder, err
 	}

@@ -99,7 +99,7 @@ func (l *leader) lockInMode(ctx context.Context, request locktable.Request[shard
 		if err != nil || entry.Time != 0 {
 			return entry, txn, err
 		}
-		if holder, err := l.acquire(ctx, target.Key, request, true); err != nil || holder != txn {
+		if holder, err := l.acquireAll(ctx, target, request, true); err != nil || holder != txn {
 			return shardapi.LockedEntry{Skipped: true}, holder, err
 		}
 	case shardapi.KeyRemove:

@@ -248,6 +248,9 @@ type Lock struct {
 	Mode     LockMode
 	// Unread asks for no entry, so that the lock may be in an index that has been removed. It is new in wire.V6.
 	Unread bool
+	// LockedAs, unless it is 0, is an index that REINDEX has replaced by this one. The value is locked under
+	// that id too, since an open transaction may have it there. It is new in wire.V6.
+	LockedAs base.IndexID
 }
 
 // IsOfRow reports whether the lock is a row's.
@@ -262,14 +265,15 @@ func (l *Lock) Wire(c *wire.Codec) {
 	if c.Since(wire.V3, l.Mode != Exclusive) {
 		wire.Uint(c, &l.Mode)
 	}
-	if c.Since(wire.V6, l.Unread) {
+	if c.Since(wire.V6, l.Unread || l.LockedAs != 0) {
 		c.Bool(&l.Unread)
+		wire.Uint(c, &l.LockedAs)
 	}
 }
 
 // NeedsConfirming reports whether a lock, which was answered with an entry, is one that its transaction's commit
-// must confirm. That of a free key or a unique value is not: the commit finds out whether it is still free.
-// See Write.ChecksFreeKey for one that the transaction has given up by then.
+// must confirm. That of a free key or a unique value is confirmed in another way: see KeyIndex,
+// and Write.ChecksFreeKey for one that the transaction has given up by then.
 func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
 	ofRow := l.IsOfRow() && entry.Time != 0
 	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)
@@ -497,6 +501,9 @@ type PrepareRequest struct {
 	ReleaseEarly bool
 	// Tenure, unless it is zero, has the attempt refused if another transaction may have had one of its locks.
 	Tenure Tenure
+	// FreeKeys is the Tenure of its locks on the free keys that it takes in KeyIndexes. Both are new in wire.V6.
+	FreeKeys   Tenure
+	KeyIndexes []KeyIndex
 }
 
 // Wire implements wire.Message.
@@ -508,6 +515,10 @@ func (r *PrepareRequest) Wire(c *wire.Codec) {
 		wire.Messages(c, &r.Tentative)
 		c.Bool(&r.ReleaseEarly)
 		r.Tenure.Wire(c)
+	}
+	if c.Since(wire.V6, r.FreeKeys != Tenure{} || len(r.KeyIndexes) > 0) {
+		r.FreeKeys.Wire(c)
+		wire.Messages(c, &r.KeyIndexes)
 	}
 }
 

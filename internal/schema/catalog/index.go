@@ -73,6 +73,8 @@ type Index struct {
 
 	// Origin is the id that a foreign key knows the index by, if REINDEX, TRUNCATE or a rewrite has given it another since.
 	Origin base.IndexID `json:",omitzero"`
+	// LockedAs is the id that a unique index had before its first REINDEX: see LockName. It is set only since wire.V6.
+	LockedAs base.IndexID `json:",omitzero"`
 	// PrecedesPrimary says that a unique index is older than a primary key on the same columns. Otherwise a table
 	// lists its indexes by age. It needs no format version: only a node of wire.V6 records the index of a foreign key.
 	PrecedesPrimary bool `json:",omitzero"`

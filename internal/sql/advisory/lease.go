@@ -234,13 +234,6 @@ func (s *Service) revokeIfEnded(ctx context.Context, kv *mvccpb.KeyValue) (revok
 // sweep deletes the leases that have ended, and the records that have no lease. Each new lease
 // begins with one, so dead nodes cannot fill etcd. A failure leaves the rest for the next.
 func (s *Service) sweep(ctx context.Context) {
-	leases, err := s.kv.Get(ctx, leasePrefix, clientv3.WithPrefix())
-	if err != nil {
-		return
-	}
-	for _, kv := range leases.Kvs {
-		_, _ = s.revokeIfEnded(ctx, kv)
-	}
 	_, void, _ := s.readAll(ctx)
 	for _, r := range void {
 		if _, err := s.kv.Delete(ctx, r.key); err != nil {

@@ -105,7 +105,7 @@ func (q queue) blockers(position int) (blockers []record) {
 	return blockers
 }
 
-// readAll returns every lock's queue, and apart from them the records that have no lease.
+// readAll returns every lock's queue, and apart from them the records that have no lease. It revokes the leases that have ended.
 func (s *Service) readAll(ctx context.Context) (queues map[Key]queue, void []record, err error) {
 	reply, err := s.kv.Txn(ctx).Then(clientv3.OpGet(leasePrefix, clientv3.WithPrefix()), clientv3.OpGet(lockPrefix, clientv3.WithPrefix())).Commit()
 	if err != nil {
@@ -113,7 +113,8 @@ func (s *Service) readAll(ctx context.Context) (queues map[Key]queue, void []rec
 	}
 	leased := map[string]bool{}
 	for _, kv := range reply.Responses[0].GetResponseRange().Kvs {
-		leased[string(kv.Key)] = true
+		revoked, _ := s.revokeIfEnded(ctx, kv) // or the next call does
+		leased[string(kv.Key)] = !revoked
 	}
 	records, err := parse(reply.Responses[1].GetResponseRange().Kvs)
 	queues = map[Key]queue{}
@@ -156,6 +157,22 @@ func (s *Service) List(ctx context.Context) (entries []Entry, err error) {
 		}
 	}
 	return entries, err
+}
+
+// PIDsInUse returns the PIDs of this node that have a record. After a crash those outlast their sessions, and a new session must not pass for one of them.
+func (s *Service) PIDsInUse(ctx context.Context) (map[activity.PID]bool, error) {
+	reply, err := s.kv.Get(ctx, lockPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	records, err := parse(reply.Kvs)
+	pids := map[activity.PID]bool{}
+	for _, r := range records {
+		if r.pid.Node() == s.plane.Self() {
+			pids[r.pid] = true
+		}
+	}
+	return pids, err
 }
 
 // closesCycle reports whether a session's wait is the latest in a cycle of waits. Of the sessions in

@@ -151,6 +151,7 @@ func (c *Context) reindex(s *pg.ReindexStmt) error {
 			next := old.Successor(c.Schema())
 			next.Name, next.Replaces, next.Constraint, next.Comment, next.ConstraintComment = old.Name, 0, old.Constraint, old.Comment, old.ConstraintComment
 			next.Origin = c.Schema().OriginAfter(t.ID, old)
+			next.InheritLocks(old, c.Env.Version)
 			next.Revise(min(c.Schema().Revision(), c.Env.Version))
 			a.table.Indexes[i] = next
 		}

@@ -169,6 +169,9 @@ func (c Cluster) locksView() *plan.Source {
 			for id, report := range reports {
 				for _, entry := range report.Entries {
 					table, index := schemaOf(env).IndexByID(entry.Index)
+					if entry.Blocker != (shardapi.ID{}) { // a holder has the lock under the present name too
+						table, index = schemaOf(env).IndexOfLock(entry.Index)
+					}
 					if index == nil {
 						continue
 					}
@@ -176,7 +179,7 @@ func (c Cluster) locksView() *plan.Source {
 					if !granted {
 						since = datum.NewTimestamp(now.Add(-entry.Age))
 					}
-					key := codec.NewTable(table).Index(entry.Index).Describe(entry.Key)
+					key := codec.NewTable(table).Index(index.ID).Describe(entry.Key)
 					rows = append(rows, row{
 						text("tuple"), integer(1), integer(table.ID), null, null, null, null, null, null,
 						null, text(fmt.Sprint(entry.Txn.Gateway, "/", entry.Txn.Sequence)), orNull(pidOf(entry.Txn), pidDatum),

@@ -32,11 +32,11 @@ func (c Cluster) hotKeysView() *plan.Source {
 			}
 			slices.SortFunc(keys, shard.HottestFirst)
 			for _, k := range keys[:min(len(keys), maxHotKeys)] {
-				table, index := schemaOf(env).IndexByID(k.Index)
+				table, index := schemaOf(env).IndexOfLock(k.Index)
 				if index == nil {
 					continue
 				}
-				d := codec.NewTable(table).Index(k.Index).Describe(k.Bytes)
+				d := codec.NewTable(table).Index(index.ID).Describe(k.Bytes)
 				rows = append(rows, row{
 					label(env, table.FullName()), label(env, table.Sibling(index.Name)), text("(" + d.Columns + ")=(" + d.Values + ")"), integer(k.Shard),
 					integer(k.Waiters), datum.NewFloat(k.MeanWaiters()), integer(k.Waits),

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/storage/store"
+)
+
+// A block locks each free key that it takes. If it loses that lock, another can take the key and give it up again, so it
+// is not enough that the key is still free at the commit. But whoever has had it has left a tombstone: that of its row
+// or entry, or else a given-up mark. A leader that lacks the block's locks looks for those.
+
+// confirmFreeKeysUnlocking refuses a latched attempt if another may have had one of the keys that its transaction has taken.
+func (l *leader) confirmFreeKeysUnlocking(ctx context.Context, in *intent, tenure shardapi.Tenure) error {
+	var doubted []shardapi.KeyIndex
+	for _, index := range in.keyIndexes {
+		switch {
+		case index.Since == 0:
+			continue
+		case index.IsUnlocked():
+		case tenure.Term == 0 || l.holds(in.Txn, tenure):
+			continue
+		case l.heldUntilThisTerm(in.Txn, tenure):
+			if l.freedIn&indexBit(index.ID) == 0 && index.LockedAs == 0 { // so a load outlasts an election, for however long
+				continue
+			}
+			index.Since = max(index.Since, l.began)
+		}
+		doubted = append(doubted, index)
+	}
+	if len(doubted) == 0 {
+		return nil
+	}
+	// The latches have not waited for these, whose marks are yet to be stored.
+	if err := l.awaitIntents(ctx, func(other *intent) bool { return other.checksRows && other.isProposedOnePhase() }); err != nil {
+		return err
+	}
+	if err := l.runUnlocking(func() error { return l.checkNoRival(in.Writes, doubted) }); err != nil {
+		return err
+	}
+	if refusal := l.lockedOut(in); refusal != nil { // a mere check keeps nobody from a lock until it is proposed
+		return refusal
+	}
+	return nil
+}
+
+// indexBit stands for an index in a set that may seem to have more than was put in.
+func indexBit(index base.IndexID) uint64 { return 1 << (index % 64) }
+
+func (m *machine) checkNoRival(writes shardapi.Writes, doubted []shardapi.KeyIndex) error {
+	reader, err := m.host.store.NewReader(m.id)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	safePoint := m.current().SafePoint
+	for w := range writes.All() {
+		i := slices.IndexFunc(doubted, func(index shardapi.KeyIndex) bool { return index.ID == w.Index })
+		if takes := w.Expect == shardapi.Absent || w.IsUniquePut() && !w.Replaces; i < 0 || !takes {
+			continue
+		}
+		key, _ := latchSpan(&w)
+		freed, err := lastFreed(reader, key, doubted[i].LockedAs)
+		if err != nil {
+			return err
+		}
+		if index := doubted[i]; freed > index.Since || index.Since < safePoint && !index.Rerouted {
+			return &shardapi.Refusal{Reason: shardapi.LocksLost}
+		}
+	}
+	return nil
+}
+
+// lastFreed returns when a key or a unique value was last given up, or 0 if no tombstone is left of that.
+func lastFreed(reader *store.Reader, key shardapi.Span, lockedAs base.IndexID) (base.Timestamp, error) {
+	name := cmp.Or(lockedAs, key.Index)
+	mark, err := reader.Get(store.ReferenceIndex, shardapi.GivenUpMark(name, key.Start), store.Newest)
+	freed := mark.Time
+	for _, index := range slices.Compact([]base.IndexID{name, key.Index}) {
+		cursor := scanNewest(shardapi.PrefixSpan(index, key.Start), reader)
+		for cursor.Step() {
+			if !cursor.Live {
+				freed = max(freed, cursor.Time)
+			}
+		}
+		err = cmp.Or(err, cursor.Err())
+	}
+	return freed, err
+}
+
+// acquireAll is acquire for each name of a lock. The older comes first: whoever has only that must not be kept from committing.
+func (l *leader) acquireAll(ctx context.Context, target shardapi.Lock, req locktable.Request[shardapi.ID], wait bool) (holder shardapi.ID, err error) {
+	if target.LockedAs != 0 {
+		if holder, err := l.acquire(ctx, shardapi.Key{Index: target.LockedAs, Bytes: target.Bytes}, req, wait); err != nil || holder != req.Txn {
+			return holder, err
+		}
+		req.MayDeadlock = true
+	}
+	return l.acquire(ctx, target.Key, req, wait)
+}
+
+// isLockedAsOlder reports whether another transaction has locked a unique value under the older name of its index.
+func (l *leader) isLockedAsOlder(in *intent, value shardapi.Span) bool {
+	return slices.ContainsFunc(in.keyIndexes, func(index shardapi.KeyIndex) bool {
+		return index.ID == value.Index && index.LockedAs != 0 && l.locks.Blocks(index.LockedAs, value.Start, in.Txn, locktable.Ended)
+	})
+}

@@ -1,0 +1,47 @@
+package shardapi
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/storage/store"
+)
+
+// A KeyIndex says how a transaction has locked the free keys that it takes in a primary or a unique index. It is new in wire.V6.
+type KeyIndex struct {
+	ID       base.IndexID
+	LockedAs base.IndexID // see Lock.LockedAs
+	// Since, unless it is 0, asks the shard to confirm that nobody else has had those keys. No rival has committed at or below it.
+	Since base.Timestamp
+	// These say that some were locked in another index, where that keeps nobody out any more. After a rewrite, the shard refuses
+	// what it cannot confirm. A REINDEX must fail no write, so after one that has moved the keys it refuses only for a rival that it finds.
+	Rewritten, Rerouted bool
+}
+
+// IsUnlocked reports whether the index may lack some of the transaction's locks, though no leader has lost any.
+func (k KeyIndex) IsUnlocked() bool { return k.Rewritten || k.Rerouted }
+
+// Wire implements wire.Message.
+func (k *KeyIndex) Wire(c *wire.Codec) {
+	wire.Uint(c, &k.ID)
+	wire.Uint(c, &k.LockedAs)
+	wire.Int(c, &k.Since)
+	c.Flags(&k.Rewritten, &k.Rerouted)
+}
+
+// A commit leaves a given-up mark for each key that its transaction has taken and no longer has. A leader must find the mark,
+// and knows no hashes. So unlike the other marks it has none, and a split copies it to every child.
+// Where those have a hash and an index, it has this.
+const givenUpPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\xff\xff\xff\xff"
+
+// GivenUpMark returns a key in store.ReferenceIndex. It belongs on the shard of the key that it stands for.
+func GivenUpMark(index base.IndexID, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte(givenUpPrefix), uint32(index)), key...)
+}
+
+// IsGivenUpMark reports whether GivenUpMark has made a key.
+func IsGivenUpMark(index base.IndexID, key []byte) bool {
+	return index == store.ReferenceIndex && bytes.HasPrefix(key, []byte(givenUpPrefix))
+}

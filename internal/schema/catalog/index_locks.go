@@ -1,0 +1,39 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+)
+
+// LockName returns the id under which an index's unique values are locked, however often REINDEX has replaced it.
+func (ix *Index) LockName() base.IndexID { return cmp.Or(ix.LockedAs, ix.ID) }
+
+// InheritLocks makes the locks on an index's unique values count in its Successor. version is the cluster's.
+func (ix *Index) InheritLocks(old *Index, version wire.Version) {
+	if ix.Unique && version >= wire.V6 {
+		ix.LockedAs = old.LockName()
+	}
+}
+
+// RoutesLike reports whether two indexes on the same keys put each value on the same shard. Routing by range depends on the id.
+func (ix *Index) RoutesLike(other *Index) bool {
+	return !ix.Ranged() && !other.Ranged() && slices.Equal(ix.Routing, other.Routing) && slices.Equal(ix.Heavy, other.Heavy)
+}
+
+// IndexOfLock is IndexByID, but also finds the index that has inherited the locks of one that is gone.
+func (s *Schema) IndexOfLock(id base.IndexID) (*Table, *Index) {
+	if t, ix := s.IndexByID(id); ix != nil {
+		return t, ix
+	}
+	for _, t := range s.tables {
+		for _, ix := range t.Indexes {
+			if ix.LockName() == id {
+				return t, ix
+			}
+		}
+	}
+	return nil, nil
+}
