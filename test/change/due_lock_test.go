@@ -102,6 +102,7 @@ func commitIntoARotatedTable(f *fixture, other *testcluster.Conn) {
 
 	other.Do("BEGIN; INSERT INTO log VALUES (2)")
 	f.admin.Do("ALTER TABLE log RENAME TO events; CREATE VIEW log AS SELECT * FROM events")
-	other.Do("COMMIT")
-	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "2")
+	other.Fails(pgerr.SerializationFailure, "COMMIT")
+	other.Do("INSERT INTO events VALUES (3)")
+	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "3")
 }
