@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -126,7 +125,7 @@ func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbi
 	if s.dependent {
 		return nil, ErrDependent
 	}
-	s.txn.upserts.note(arbiters, s.schema, s.txn.autocommit)
+	s.txn.upserts.note(definition.ID, arbiters, s.schema, s.txn.autocommit)
 	table := s.txn.db.compile(definition)
 	uniqueKeys := make([]uniqueKey, 0, len(rows)*len(arbiters))
 	for _, values := range rows {
@@ -217,7 +216,7 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 			return row, false, err
 		}
 	}
-	return row, false, b.AddLockedRead(c.table, row, txn.Exclusive)
+	return row, false, s.addLockedRead(c.table, row, txn.Exclusive)
 }
 
 // ownHolder returns the position of the buffered row that has a unique key, or none.
@@ -258,21 +257,30 @@ func (s *Statement) lockRowOf(ctx context.Context, c uniqueKey, entry txn.Entry)
 
 // upserts is where a transaction has looked for conflicts. Its commit must not report a duplicate that ON CONFLICT would have handled.
 type upserts struct {
-	arbiters []base.IndexID  // the indexes in which any of its statements has, by LockName
+	arbiters []arbiter       // in which any of its statements has
 	schema   *catalog.Schema // under which an autocommit statement has, or nil
 }
 
-func (u *upserts) note(arbiters []*catalog.Index, schema *catalog.Schema, autocommit bool) {
+type arbiter struct {
+	table catalog.TableID
+	index *catalog.Index
+}
+
+func (u *upserts) note(table catalog.TableID, indexes []*catalog.Index, schema *catalog.Schema, autocommit bool) {
 	if autocommit {
 		u.schema = schema
 	}
-	for _, arbiter := range arbiters {
-		if !u.lookedIn(arbiter.LockName()) {
-			u.arbiters = append(u.arbiters, arbiter.LockName())
+	for _, index := range indexes {
+		if !slices.ContainsFunc(u.arbiters, func(a arbiter) bool { return a.index.ID == index.ID }) {
+			u.arbiters = append(u.arbiters, arbiter{table, index})
 		}
 	}
 }
 
 func (u *upserts) any() bool { return len(u.arbiters) > 0 }
 
-func (u *upserts) lookedIn(index base.IndexID) bool { return slices.Contains(u.arbiters, index) }
+// wouldHaveLookedIn reports whether an index is one of the arbiters, or has taken the place of one.
+func (u *upserts) wouldHaveLookedIn(schema *catalog.Schema, index *catalog.Index) bool {
+	table, _ := schema.IndexByID(index.ID)
+	return slices.ContainsFunc(u.arbiters, func(a arbiter) bool { return a.table == table.ID && table.StandsFor(index, a.index) })
+}

@@ -55,6 +55,11 @@ func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
 	if !dependsOnRows(failure) {
 		return failure
 	}
+	if s.grants.passedSnapshot {
+		if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
+			return err
+		}
+	}
 	// The buffer does not say which keys ON CONFLICT has found free.
 	if s.txn.upserts.any() {
 		if err := s.confirmGrants(ctx); err != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/schema/catalog"
@@ -13,17 +12,14 @@ import (
 
 // A firstWrite says how others knew a table when a transaction began to write it. DDL waits for no writer, so the commit compares that with the present.
 type firstWrite struct {
-	rows      *writeset.Table
-	shared    *catalog.Table // nil if the transaction has made the table
-	namespace string
-	snapshot  base.Timestamp
+	rows     *writeset.Table
+	shared   *catalog.Table // nil if the transaction has made the table
+	name     sharedName
+	snapshot base.Timestamp
 }
 
 func (u *usedDefinitions) noteFirstWrite(rows *writeset.Table, published *catalog.Schema, snapshot base.Timestamp) {
-	first := firstWrite{rows: rows, shared: published.TableByID(rows.ID), snapshot: snapshot}
-	if first.shared != nil {
-		first.namespace = published.ScopeName(first.shared.Namespace)
-	}
+	first := firstWrite{rows, published.TableByID(rows.ID), sharedNameOf(published, rows.ID), snapshot}
 	if u.firstWrites == nil {
 		u.firstWrites = u.oneFirstWrite[:0]
 	}
@@ -38,21 +34,6 @@ func (u *usedDefinitions) firstWriteTo(rows *writeset.Table) firstWrite {
 		}
 	}
 	return firstWrite{}
-}
-
-// checkNotRenamed fails if another transaction has taken a written table from under its name. In PostgreSQL that waits
-// for the writer, so its client may have archived the table by now, sure that nobody can write it any more.
-func (u *usedDefinitions) checkNotRenamed(published *catalog.Schema) error {
-	for _, f := range u.firstWrites {
-		if f.shared == nil || f.rows.Rows() == 0 {
-			continue
-		}
-		if now := published.TableByID(f.shared.ID); now != nil && (now.Name != f.shared.Name || published.ScopeName(now.Namespace) != f.namespace) {
-			return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q or its schema has been renamed since the transaction wrote to it", f.shared.Name).
-				WithHint("The transaction might succeed if retried.")
-		}
-	}
-	return nil
 }
 
 // addKeyIndexes tells the shards what they need to know of the locks on a table's free keys: see shard/free_keys.go.
@@ -88,7 +69,7 @@ func (f firstWrite) describeLocks(keys *shardapi.KeyIndex, now *catalog.Table, i
 		keys.Rewritten = true
 	case was >= 0 && index.RoutesLike(f.shared.Indexes[was]):
 		return
-	case was >= 0:
+	case slices.ContainsFunc(f.shared.Indexes, func(was *catalog.Index) bool { return isInForce(was) && now.StandsFor(index, was) }):
 		keys.Rerouted = true
 	}
 	keys.Since = max(keys.Since, index.ReadableAt)

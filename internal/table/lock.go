@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
@@ -28,6 +29,8 @@ type Locking struct {
 	Residual Predicate
 	// SkipsWritten passes over the rows that another part of the statement has written, as PostgreSQL does.
 	SkipsWritten bool
+	// ReadsAll says that the caller reads every column that it can name, so that it may be copying the row.
+	ReadsAll bool
 }
 
 // usesNewest reports whether rows are locked, in a mode that has no use for any but their newest versions.
@@ -147,8 +150,19 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 		if ok, err := l.stillChosen(newest); !ok || err != nil {
 			return txn.Entry{}, err
 		}
+		if err := l.checkKnowsAll(newest); err != nil {
+			return txn.Entry{}, err
+		}
 	}
-	return newest, l.txn.buffer.AddLockedRead(l.table, newest, l.how.Mode)
+	return newest, l.addLockedRead(l.table, newest, l.how.Mode)
+}
+
+// checkKnowsAll fails a statement that may be moving a row elsewhere, if the row has got a value in a column that is newer than the statement.
+func (l locker) checkKnowsAll(newest txn.Entry) error {
+	if l.how.Mode == txn.ForUpdate && (l.how.ReadsAll || l.Fires(l.table.Table)) && codec.RemainderOf(newest.Value, 0, 0).Columns > len(l.table.Columns) {
+		return pgerr.New(pgerr.SerializationFailure, "a column was added to relation %q while the statement was running", l.table.Name)
+	}
+	return nil
 }
 
 // isOverwritten reports whether the transaction has written a row in a later statement, as it can
@@ -335,6 +349,9 @@ func (s *Statement) confirmGrants(ctx context.Context) error {
 	if !passed || s.grants.requests < 2 {
 		return nil
 	}
+	if err := s.checkNotRewritten(ctx, grants); err != nil {
+		return err
+	}
 	for chunk := range slices.Chunk(grants, maxConfirmedLocks) {
 		locks := make([]txn.Lock, len(chunk))
 		for i := range chunk {
@@ -347,6 +364,23 @@ func (s *Statement) confirmGrants(ctx context.Context) error {
 		for i := range chunk {
 			if stillFree := locks[i].Prefix && absent(locked[i].Entry); locked[i].Changed > chunk[i].changed && !stillFree {
 				return errConcurrentUpdate
+			}
+		}
+	}
+	return nil
+}
+
+// checkNotRewritten fails if one of the grants may be from a primary index that no longer gets writes. What looked like a row's newest version there may not be.
+func (s *Statement) checkNotRewritten(ctx context.Context, grants []grant) error {
+	var checked []base.IndexID
+	for _, g := range grants {
+		if !g.IsOfRow() || slices.Contains(checked, g.Index) {
+			continue
+		}
+		checked = append(checked, g.Index)
+		if table, _ := s.schema.Published().IndexByID(g.Index); table != nil && !s.schema.Drafts(table.ID) {
+			if err := s.txn.checkStillPrimary(ctx, table); err != nil {
+				return err
 			}
 		}
 	}

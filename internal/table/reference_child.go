@@ -204,7 +204,7 @@ func (c *parentCheck) judge(value keyValue, key uniqueKey, committed txn.LockedE
 			return errConcurrentUpdate
 		}
 		if !c.fk.Pending { // the error tells the client that the key is free, and a savepoint lets the transaction go on
-			c.txn.noteScan(c.fk.parent.Table, key.index.Index)
+			c.txn.noteScan(c.txn.db.leases.Latest(), c.fk.parent.Table, key.index.Index)
 			c.txn.kv.NoteRead(key.lock.Key)
 		}
 		return c.fk.errNoParent(value)

@@ -237,7 +237,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 		return p, err
 	}
 	if s.reader == nil {
-		s.txn.noteScan(scan.Table, scan.Index)
+		s.txn.noteScan(s.schema, scan.Table, scan.Index)
 		if !s.txn.autocommit {
 			s.txn.used.noteRead(s.schema, scan.Table.ID)
 		}

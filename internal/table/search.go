@@ -27,7 +27,7 @@ func (s *Statement) narrow(p *path) error {
 		if index := p.table.Index(leaf.Index); index == nil || !s.CanUse(index.Index) {
 			return fmt.Errorf("table: index %d cannot be searched at %d", leaf.Index, s.snapshot)
 		} else if s.reader == nil {
-			s.txn.noteScan(p.Table, index.Index)
+			s.txn.noteScan(s.schema, p.Table, index.Index)
 		}
 	}
 	scan := *p.Scan

@@ -3,6 +3,7 @@ package table
 import (
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
@@ -20,11 +21,17 @@ import (
 type scanned struct {
 	table *catalog.Table
 	index *catalog.Index
+	// shared is the primary index in which others had the table's rows, or 0 if the transaction had made the table.
+	shared base.IndexID
 }
 
-func (t *Txn) noteScan(table *catalog.Table, index *catalog.Index) {
+func (t *Txn) noteScan(schema *catalog.Schema, table *catalog.Table, index *catalog.Index) {
 	if t.isolation == txn.Serializable && !slices.ContainsFunc(t.used.scanned, func(s scanned) bool { return s.index.ID == index.ID }) {
-		t.used.scanned = append(t.used.scanned, scanned{table, index})
+		s := scanned{table: table, index: index}
+		if shared := schema.Published().TableByID(table.ID); shared != nil {
+			s.shared = shared.Primary().ID
+		}
+		t.used.scanned = append(t.used.scanned, s)
 	}
 }
 
@@ -39,13 +46,23 @@ func (c *commit) coverReads() error {
 	for _, s := range c.used.scanned {
 		table, primary := c.schema.Published().IndexByID(s.table.Primary().ID)
 		own, _ := c.schema.IndexByID(s.table.Primary().ID)
+		isOwn := own != nil || c.replacedByItself(s.table.Primary().ID)
+		undone := !isOwn && s.shared != s.table.Primary().ID // ROLLBACK TO has taken back the table, or the copy of one
+		if undone {
+			table, primary = c.schema.Published().IndexByID(s.shared)
+		}
 		switch {
-		case table == nil && (own != nil || c.replacedByItself(s.table.Primary().ID)):
+		case table == nil && (isOwn || s.shared == 0):
 			continue // nobody else can have written to it
 		case table == nil:
 			return pgerr.New(pgerr.SerializationFailure, "could not serialize access: a relation that the transaction read was dropped or truncated")
 		case c.schema.Offline(table):
 			return errOffline
+		case undone: // the copy's keys say nothing about the original's, so all of that counts as read
+			for _, id := range c.db.txns.Layout().Live() {
+				c.kv.NoteRead(txn.Key{Shard: id, Index: primary.ID})
+			}
+			continue
 		}
 		if index := table.Index(s.index.ID); index != nil && (index.State.Reads() || index.ForTarget) { // the latter is staged, and its table locked
 			continue

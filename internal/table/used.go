@@ -18,6 +18,7 @@ type usedDefinitions struct {
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
+	lockedUnder       []sharedName     // see names.go
 	firstWrites       []firstWrite     // see first_write.go
 	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
 }

@@ -51,15 +51,23 @@ func TestEachKindOfLockHoldsOrFailsItsTransaction(t *testing.T) {
 		{"failover", 4, false, func(c *testcluster.Cluster, conn *testcluster.Conn) { restartLeader(t, c, conn) }},
 		{"split", 1, true, run(split)},
 		{"reindex", 1, true, run("reindex table t")},
+		{"another index", 1, false, func(_ *testcluster.Cluster, conn *testcluster.Conn) {
+			conn.Do("create unique index next on t (u)")
+			conn.Do("drop index by_u; alter index next rename to by_u")
+		}},
 		{"rewrite", 1, false, run("alter table t alter pad type text using pad || ''")},
 	} {
 		t.Run(e.name, func(t *testing.T) {
 			t.Parallel()
 			cluster, gateway, conn := startWithGateway(t, e.nodes)
-			conn.Do(`create table t (id int primary key, u int unique, pad text); create table child (id int primary key, parent int references t on delete cascade);
+			conn.Do(`create table t (id int primary key, u int, pad text); create unique index by_u on t (u);
+				create table child (id int primary key, parent int references t on delete cascade);
 				create table locked (id int); create table work (id int primary key)`)
 			conn.Do("insert into t select i, i from generate_series(100, 299) i")
 			for round, when := range []string{"before", "after"} {
+				if e.name == "another index" && when == "after" {
+					break // TestKnownBugAValueOfAReplacedIndexIsForgottenAfterTheRetention
+				}
 				numbered := func(sql string, kind int) string { return strings.ReplaceAll(sql, "#", fmt.Sprint(100*(round+1)+kind)) }
 				holders := make([]*testcluster.Conn, len(lockKinds))
 				for i, kind := range lockKinds {
@@ -128,13 +136,14 @@ func passesWithoutWait(t *testing.T, conn *testcluster.Conn, sql string) bool {
 	return err == nil
 }
 
-// outlastRetention returns once the shards no longer have to keep the tombstones that they have now.
+// outlastRetention returns once the shards have collected the tombstones that they have now.
 func outlastRetention(t *testing.T, conn *testcluster.Conn) {
 	snapshot := conn.Text("select pg_export_snapshot()")
 	conn.Do("select ledgerline.set_retention('1 second')")
 	awaitTrue(t, "the retention to pass", func() bool {
 		return conn.Text("select ledgerline.timestamp_at(oldest) > "+snapshot+" from ledgerline.history") == "t"
 	})
+	conn.Do("vacuum full")
 }
 
 // The table is offline during that commit, so only a statement that was waiting already can get the lock.
@@ -171,13 +180,13 @@ func TestABlockThatReplacesATableNoticesALockLostInItsCommit(t *testing.T) {
 	}
 }
 
-func TestABlockWhoseLockedRowAnotherHasTruncatedDoesNotCommit(t *testing.T) {
+func TestARowLockDoesNotOutliveItsTable(t *testing.T) {
 	t.Parallel()
 	_, node, conn := startWithGateway(t, 1)
 	holder := node.Connect()
 	conn.Do("create table t (id int primary key); insert into t values (1)")
 	holder.Do("begin; select from t for update; truncate t; insert into t values (1); select from t for update; commit")
-	for _, ddl := range []string{"truncate t", "drop table t; create table t (id int primary key)"} {
+	for _, ddl := range []string{"truncate t", "drop table t; create table t (id int primary key)", "alter table t rename to old; create table t (id int)"} {
 		holder.Do("begin; select from t for update")
 		conn.Do(ddl)
 		conn.Do("insert into t values (1); select from t for update")
@@ -213,4 +222,23 @@ func TestKnownBugAReindexThatMovesAValueFailsAnOpenUpsert(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, err)
+}
+
+// The rival's only trace is a tombstone. See journal 2703.
+func TestKnownBugAValueOfAReplacedIndexIsForgottenAfterTheRetention(t *testing.T) {
+	t.Parallel()
+	_, node, conn := startWithGateway(t, 1)
+	holder := node.Connect()
+	conn.Do("create table t (id int primary key, u int unique); insert into t values (0, 0)")
+	holder.Do("begin; insert into t values (1, 7)")
+	conn.Do("create unique index on t (u)")
+	conn.Do("alter table t drop constraint t_u_key")
+	conn.Do("insert into t values (2, 7)")
+	conn.Do("delete from t where u = 7")
+	outlastRetention(t, conn)
+	var bug error
+	if holder.Try("commit") == nil {
+		bug = errors.New("two transactions had one value at once, and both committed")
+	}
+	knownbug.Expect(t, bug)
 }

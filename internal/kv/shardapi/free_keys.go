@@ -16,7 +16,7 @@ type KeyIndex struct {
 	// Since, unless it is 0, asks the shard to confirm that nobody else has had those keys. No rival has committed at or below it.
 	Since base.Timestamp
 	// These say that some were locked in another index, where that keeps nobody out any more. After a rewrite, the shard refuses
-	// what it cannot confirm. A REINDEX must fail no write, so after one that has moved the keys it refuses only for a rival that it finds.
+	// what it cannot confirm. An index change must fail no write, so after one that has moved or replaced the index it refuses only for a rival that it finds.
 	Rewritten, Rerouted bool
 }
 

@@ -18,6 +18,12 @@ func (ix *Index) InheritLocks(old *Index, version wire.Version) {
 	}
 }
 
+// StandsFor reports whether one of t's unique indexes is an earlier one, or may have taken its place: by REINDEX, or by being made before that was dropped.
+func (t *Table) StandsFor(ix, earlier *Index) bool {
+	still := t.Index(earlier.ID)
+	return ix.LockName() == earlier.LockName() || (still == nil || !still.State.Reads()) && ix.Keys[0].Expr.Equal(earlier.Keys[0].Expr)
+}
+
 // RoutesLike reports whether two indexes on the same keys put each value on the same shard. Routing by range depends on the id.
 func (ix *Index) RoutesLike(other *Index) bool {
 	return !ix.Ranged() && !other.Ranged() && slices.Equal(ix.Routing, other.Routing) && slices.Equal(ix.Heavy, other.Heavy)

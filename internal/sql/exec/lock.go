@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
@@ -91,6 +92,7 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		return key
 	}
 	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Mode: target.Mode, Wait: target.Wait, SkipsWritten: true}}}
+	s.request.Lock.ReadsAll = readsAll(target.Table, func(column int) bool { return target.Slots[column] >= 0 })
 	waiting := map[string][]*lockedRow{}
 	for i := range l.batch {
 		row := &l.batch[i]
@@ -120,6 +122,24 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 	}
 	l.batch = slices.DeleteFunc(l.batch, func(row lockedRow) bool { return row.target == nil })
 	return err
+}
+
+// onlyWrites reports whether a scan is that of an UPDATE or a DELETE without RETURNING.
+func (x *Execution) onlyWrites(scan *plan.Scan) bool {
+	if x.plan == nil || x.plan.Columns != nil {
+		return false
+	}
+	modify, ok := x.plan.Root.(*plan.Modify)
+	return ok && modify.Scan == scan
+}
+
+func readsAll(t *catalog.Table, reads func(column int) bool) bool {
+	for column := range t.Columns {
+		if !t.Columns[column].Hidden && !reads(column) {
+			return false
+		}
+	}
+	return true
 }
 
 // place puts the values of a table's row into those slots of a joined row that have them.

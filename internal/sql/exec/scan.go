@@ -192,6 +192,7 @@ func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking,
 	}
 	recheck, err := where.Fold(&x.Env)
 	locking := &table.Locking{Mode: node.Mode, Wait: node.Wait, Recheck: recheck, SkipsWritten: true}
+	locking.ReadsAll = !x.onlyWrites(node) && readsAll(node.Table, func(column int) bool { return slices.Contains(node.Columns, column) })
 	if residual != nil {
 		locking.Residual = func(row []datum.Datum) (bool, error) { return residual.Keeps(&x.Env, row) }
 	}

@@ -1,0 +1,20 @@
+# A block kept a key that a rival had meanwhile
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+**How it showed.** [2571](2571-a-key-that-served-as-a-lock.md) left it open. A block inserts a key and loses the lock. A rival inserts and deletes that key, and both commit.
+Our guard and an independent check then showed the same after a rewrite, with no fault. The guard also showed it with a rival of two lone statements, which take no lock.
+
+**The cause.** The commit asked only whether the key was still free.
+
+**The fix.** Whoever has had a key now leaves a tombstone: that of its row or entry, or a *given-up mark* if no row was ever stored. A leader that lacks the block's locks looks for one under each key that the block takes.
+So does the leader of an index that a rewrite has made since. If the tombstones may have been collected, it refuses. It need not look if the block had its locks until this term, and nothing has been given up in that index since. So a load still outlasts an election.
+A block that has lost such a lock cannot follow a rewrite, since the traces stay in the old index.
+
+**Rejected.** A leader's history of grants overflows in a load, and lacks lone inserts. A tombstone in the index itself would fail serializable readers, and reach the feed and the builds.
+A mark that begins with its hash, as the others do, cannot be found by a leader. So a split copies these to every child.
+
+**Tests.** `TestABlockCannotKeepAKeyThatARivalHadMeanwhile`. `TestEachKindOfLockHoldsOrFailsItsTransaction` holds sixteen kinds of lock across a failover, a split, a `REINDEX`, a replaced index and a rewrite.
+
+**The cost.** A block that gives a key up writes a mark. One that has inserted can get 40001 without a rival, if it commits more than the retention after a rewrite, or has lost its locks and is older than the retention. `PrepareRequest` has two more fields in format 6.
