@@ -82,7 +82,8 @@ func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error 
 		err := cmp.Or(t.AwaitDependencies(ctx), t.checkFiredAll(schema, buffered))
 		if err == nil && buffered.Rows() > 0 { // a rival's traces would be in the old indexes, where the commit does not look
 			var lost bool
-			if lost, err = t.kv.HasLostFreeKeys(ctx); lost {
+			lost, err = t.kv.HasLostFreeKeys(ctx)
+			if lost {
 				return errCannotFollow(table)
 			}
 		}

@@ -21,7 +21,8 @@ func TestNoSessionPassesForTheDeadHolderOfAnAdvisoryLock(t *testing.T) {
 	node.AwaitReady()
 	var conn *testcluster.Conn
 	for range 20 {
-		if conn = node.Connect(); conn.Int("select pg_backend_pid()") == dead {
+		conn = node.Connect()
+		if conn.Int("select pg_backend_pid()") == dead {
 			t.Errorf("a new session has the pid %d of the dead holder", dead)
 		}
 	}
