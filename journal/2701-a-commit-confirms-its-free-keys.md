@@ -12,9 +12,11 @@ Our guard and an independent check then showed the same after a rewrite, with no
 So does the leader of an index that a rewrite has made since. If the tombstones may have been collected, it refuses. It need not look if the block had its locks until this term, and nothing has been given up in that index since. So a load still outlasts an election.
 A block that has lost such a lock cannot follow a rewrite, since the traces stay in the old index.
 
+**A mistake of ours.** The guard failed in four runs of nine. We first blamed a rival that kept its value, which was a gap too. But the check of a given-up unique value latched only its own hash, and so did not wait for a deletion that was yet to be stored.
+
 **Rejected.** A leader's history of grants overflows in a load, and lacks lone inserts. A tombstone in the index itself would fail serializable readers, and reach the feed and the builds.
 A mark that begins with its hash, as the others do, cannot be found by a leader. So a split copies these to every child.
 
-**Tests.** `TestABlockCannotKeepAKeyThatARivalHadMeanwhile`. `TestEachKindOfLockHoldsOrFailsItsTransaction` holds sixteen kinds of lock across a failover, a split, a `REINDEX`, a replaced index and a rewrite.
+**Tests.** `TestABlockCannotKeepAKeyThatARivalHadMeanwhile`. `TestEachKindOfLockHoldsOrFailsItsTransaction` holds seventeen kinds of lock across a failover, a split, a `REINDEX`, a replaced index and a rewrite.
 
 **The cost.** A block that gives a key up writes a mark. One that has inserted can get 40001 without a rival, if it commits more than the retention after a rewrite, or has lost its locks and is older than the retention. `PrepareRequest` has two more fields in format 6.

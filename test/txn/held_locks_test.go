@@ -30,6 +30,7 @@ var lockKinds = []struct {
 	{"a value, against a block", "insert into t values (-#, -#)", []string{"insert into t values (-#00, -#); delete from t where id = -#00"}},
 	{"a value, against statements", "update t set u = -# where id = #", []string{"insert into t values (-#00, -#)", "delete from t where id = -#00"}},
 	{"a value that is given up", "insert into t values (-#, -#); delete from t where id = -#", []string{"insert into t values (-#00, -#)", "delete from t where id = -#00"}},
+	{"a value that is given up, and kept by the rival", "insert into t values (-#, -#); delete from t where id = -#", []string{"insert into t values (-#00, -#)"}},
 	{"an upsert", "insert into t values (-#, -#) on conflict (u) do nothing", []string{"insert into t values (-#00, -#) on conflict (u) do nothing"}},
 	{"a table", "lock locked", []string{"insert into locked values (#)"}},
 	{"an advisory lock", "select pg_advisory_xact_lock(#)", []string{"select pg_advisory_xact_lock(#)"}},
@@ -66,7 +67,7 @@ func TestEachKindOfLockHoldsOrFailsItsTransaction(t *testing.T) {
 			conn.Do("insert into t select i, i from generate_series(100, 299) i")
 			for round, when := range []string{"before", "after"} {
 				if e.name == "another index" && when == "after" {
-					break // TestKnownBugAValueOfAReplacedIndexIsForgottenAfterTheRetention
+					break // TestKnownBugARivalInAReplacedIndexIsForgotten
 				}
 				numbered := func(sql string, kind int) string { return strings.ReplaceAll(sql, "#", fmt.Sprint(100*(round+1)+kind)) }
 				holders := make([]*testcluster.Conn, len(lockKinds))
@@ -136,12 +137,16 @@ func passesWithoutWait(t *testing.T, conn *testcluster.Conn, sql string) bool {
 	return err == nil
 }
 
-// outlastRetention returns once the shards have collected the tombstones that they have now.
+// outlastRetention returns once the shards may collect the tombstones that they have now.
 func outlastRetention(t *testing.T, conn *testcluster.Conn) {
 	snapshot := conn.Text("select pg_export_snapshot()")
 	conn.Do("select ledgerline.set_retention('1 second')")
 	awaitTrue(t, "the retention to pass", func() bool {
 		return conn.Text("select ledgerline.timestamp_at(oldest) > "+snapshot+" from ledgerline.history") == "t"
+	})
+	awaitTrue(t, "the safe point to follow", func() bool {
+		defer conn.Do("rollback")
+		return testcluster.Code(conn.Try("begin isolation level repeatable read; set transaction snapshot '"+snapshot+"'")) == pgerr.SnapshotTooOld
 	})
 	conn.Do("vacuum full")
 }
@@ -224,8 +229,8 @@ func TestKnownBugAReindexThatMovesAValueFailsAnOpenUpsert(t *testing.T) {
 	knownbug.Expect(t, err)
 }
 
-// The rival's only trace is a tombstone. See journal 2703.
-func TestKnownBugAValueOfAReplacedIndexIsForgottenAfterTheRetention(t *testing.T) {
+// The rival's only trace is a tombstone, which goes with the retention, or with its index. See journal 2703.
+func TestKnownBugARivalInAReplacedIndexIsForgotten(t *testing.T) {
 	t.Parallel()
 	_, node, conn := startWithGateway(t, 1)
 	holder := node.Connect()
@@ -235,7 +240,7 @@ func TestKnownBugAValueOfAReplacedIndexIsForgottenAfterTheRetention(t *testing.T
 	conn.Do("alter table t drop constraint t_u_key")
 	conn.Do("insert into t values (2, 7)")
 	conn.Do("delete from t where u = 7")
-	outlastRetention(t, conn)
+	conn.Do("reindex table t")
 	var bug error
 	if holder.Try("commit") == nil {
 		bug = errors.New("two transactions had one value at once, and both committed")

@@ -64,33 +64,34 @@ func (m *machine) checkNoRival(writes shardapi.Writes, doubted []shardapi.KeyInd
 		if takes := w.Expect == shardapi.Absent || w.IsUniquePut() && !w.Replaces; i < 0 || !takes {
 			continue
 		}
-		key, _ := latchSpan(&w)
-		freed, err := lastFreed(reader, key, doubted[i].LockedAs)
+		had, err := lastHad(reader, &w, doubted[i].LockedAs)
 		if err != nil {
 			return err
 		}
-		if index := doubted[i]; freed > index.Since || index.Since < safePoint && !index.Rerouted {
+		if index := doubted[i]; had > index.Since || index.Since < safePoint && !index.Rerouted {
 			return &shardapi.Refusal{Reason: shardapi.LocksLost}
 		}
 	}
 	return nil
 }
 
-// lastFreed returns when a key or a unique value was last given up, or 0 if no tombstone is left of that.
-func lastFreed(reader *store.Reader, key shardapi.Span, lockedAs base.IndexID) (base.Timestamp, error) {
+// lastHad returns the time of the newest trace that another holder has left of a write's key or unique value, or 0.
+// A live entry counts only for a check: beside a write it is a duplicate, or one that the attempt deletes.
+func lastHad(reader *store.Reader, w *shardapi.Write, lockedAs base.IndexID) (base.Timestamp, error) {
+	key, _ := latchSpan(w)
 	name := cmp.Or(lockedAs, key.Index)
 	mark, err := reader.Get(store.ReferenceIndex, shardapi.GivenUpMark(name, key.Start), store.Newest)
-	freed := mark.Time
+	had := mark.Time
 	for _, index := range slices.Compact([]base.IndexID{name, key.Index}) {
 		cursor := scanNewest(shardapi.PrefixSpan(index, key.Start), reader)
 		for cursor.Step() {
-			if !cursor.Live {
-				freed = max(freed, cursor.Time)
+			if !cursor.Live || w.Op == shardapi.Check {
+				had = max(had, cursor.Time)
 			}
 		}
 		err = cmp.Or(err, cursor.Err())
 	}
-	return freed, err
+	return had, err
 }
 
 // acquireAll is acquire for each name of a lock. The older comes first: whoever has only that must not be kept from committing.
