@@ -78,7 +78,7 @@ func TestABlockReadsNoRowThatViolatesANewerConstraint(t *testing.T) {
 func TestABlockReadsNoDuplicateThatFollowsANewerUniqueIndex(t *testing.T) {
 	t.Parallel()
 	writer, builder := startNames(t)
-	for _, change := range []string{"create unique index by_name on names (name)", "reindex index by_name", "alter table names alter id type text"} {
+	for _, change := range []string{"create unique index by_name on names (name)", "drop index by_name; create unique index by_name on names (name)", "alter table names alter id type text"} {
 		writer.Do("begin; insert into names values ('1', 'b')")
 		builder.Do(change)
 		builder.Do("insert into names values ('3', 'b')")
