@@ -13,6 +13,7 @@ So does the leader of an index that a rewrite has made since. If the tombstones 
 A block that has lost such a lock cannot follow a rewrite, since the traces stay in the old index.
 
 **A mistake of ours.** The guard failed in four runs of nine. We first blamed a rival that kept its value, which was a gap too. But the check of a given-up unique value latched only its own hash, and so did not wait for a deletion that was yet to be stored.
+The independent check's script then showed the same for the mark of a commit on several shards: `TestABlockFindsTheMarkOfARivalThatHasJustCommitted`.
 
 **Rejected.** A leader's history of grants overflows in a load, and lacks lone inserts. A tombstone in the index itself would fail serializable readers, and reach the feed and the builds.
 A mark that begins with its hash, as the others do, cannot be found by a leader. So a split copies these to every child.

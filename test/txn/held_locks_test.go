@@ -26,7 +26,7 @@ var lockKinds = []struct {
 	{"a parent", "insert into child values (#, #)", []string{"delete from t where id = #", "insert into t values (#, #)"}},
 	{"a key, against a block", "insert into t values (-#, null)", []string{"insert into t values (-#, null); delete from t where id = -#"}},
 	{"a key, against statements", "insert into t values (-#, null)", []string{"insert into t values (-#, null)", "delete from t where id = -#"}},
-	{"a key that is given up", "insert into t values (-#, null); delete from t where id = -#", []string{"insert into t values (-#, null); delete from t where id = -#"}},
+	{"a key that is given up", "insert into t values (-#, null); delete from t where id = -#", []string{"insert into t values (-#, null); insert into work values (-#); delete from t where id = -#"}},
 	{"a value, against a block", "insert into t values (-#, -#)", []string{"insert into t values (-#00, -#); delete from t where id = -#00"}},
 	{"a value, against statements", "update t set u = -# where id = #", []string{"insert into t values (-#00, -#)", "delete from t where id = -#00"}},
 	{"a value that is given up", "insert into t values (-#, -#); delete from t where id = -#", []string{"insert into t values (-#00, -#)", "delete from t where id = -#00"}},
@@ -65,6 +65,9 @@ func TestEachKindOfLockHoldsOrFailsItsTransaction(t *testing.T) {
 				create table child (id int primary key, parent int references t on delete cascade);
 				create table locked (id int); create table work (id int primary key)`)
 			conn.Do("insert into t select i, i from generate_series(100, 299) i")
+			if e.nodes == 1 { // so that commits span shards
+				conn.Do("select ledgerline.wait_job(ledgerline.split_shards(3))")
+			}
 			for round, when := range []string{"before", "after"} {
 				if e.name == "another index" && when == "after" {
 					break // TestKnownBugARivalInAReplacedIndexIsForgotten
@@ -183,6 +186,20 @@ func TestABlockThatReplacesATableNoticesALockLostInItsCommit(t *testing.T) {
 			t.Errorf("%q lost its lock, and its commit gave %v; the rival's gave %v", block, err, <-rivals[i])
 		}
 	}
+}
+
+// The rival's mark is stored some time after its commit, if that has spanned shards.
+func TestABlockFindsTheMarkOfARivalThatHasJustCommitted(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4}).Node(1)
+	holder, rival := node.Connect(), node.Connect()
+	rival.Do("create table t (id int primary key, pad int); insert into t values (0); create table work (id int)")
+	const block = "begin; insert into t values (7); insert into work select generate_series(1, 20); delete from t where id = 7"
+	holder.Do(block)
+	rival.Do("alter table t alter pad type numeric")
+	holder.Do("table t")
+	rival.Do(block + "; commit")
+	holder.Fails(pgerr.SerializationFailure, "commit")
 }
 
 func TestARowLockDoesNotOutliveItsTable(t *testing.T) {

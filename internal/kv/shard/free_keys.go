@@ -36,17 +36,22 @@ func (l *leader) confirmFreeKeysUnlocking(ctx context.Context, in *intent, tenur
 	if len(doubted) == 0 {
 		return nil
 	}
-	// The latches have not waited for these, whose marks are yet to be stored.
-	if err := l.awaitIntents(ctx, func(other *intent) bool { return other.checksRows && other.isProposedOnePhase() }); err != nil {
-		return err
-	}
-	if err := l.runUnlocking(func() error { return l.checkNoRival(in.Writes, doubted) }); err != nil {
-		return err
-	}
-	if refusal := l.lockedOut(in); refusal != nil { // a mere check keeps nobody from a lock until it is proposed
+	// Two checks of one key do not wait for each other. So from here on this one keeps the key's next holder waiting,
+	// and itself waits for any earlier one whose mark is yet to be stored.
+	in.confirming = true
+	if refusal := l.lockedOut(in); refusal != nil {
 		return refusal
 	}
-	return nil
+	for _, other := range l.intents.matching(func(other *intent) bool {
+		return other.checksRows && other.time != 0 && other.latches.intersects(in.latches)
+	}) {
+		for !other.ended {
+			if err := l.awaitConflict(ctx, in, other); err != nil {
+				return err
+			}
+		}
+	}
+	return l.runUnlocking(func() error { return l.checkNoRival(in.Writes, doubted) })
 }
 
 // indexBit stands for an index in a set that may seem to have more than was put in.
