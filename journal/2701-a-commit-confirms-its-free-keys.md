@@ -9,7 +9,8 @@ Our guard and an independent check then showed the same after a rewrite, with no
 **The cause.** The commit asked only whether the key was still free.
 
 **The fix.** Whoever has had a key now leaves a tombstone: that of its row or entry, or a *given-up mark* if no row was ever stored. A leader that lacks the block's locks looks for one under each key that the block takes.
-So does the leader of an index that a rewrite has made since. If the tombstones may have been collected, it refuses. It need not look if the block had its locks until this term, and nothing has been given up in that index since. So a load still outlasts an election.
+So does the leader of an index that a rewrite has made since. If the tombstones may have been collected, it refuses, unless its replica has seen nothing given up in that index since. So a long load still outlasts a failover.
+At first only leaders kept that record, and such a load failed.
 A block that has lost such a lock cannot follow a rewrite, since the traces stay in the old index.
 
 **A mistake of ours.** The guard failed in four runs of nine. We first blamed a rival that kept its value, which was a gap too. But the check of a given-up unique value latched only its own hash, and so did not wait for a deletion that was yet to be stored.
@@ -20,4 +21,4 @@ A mark that begins with its hash, as the others do, cannot be found by a leader.
 
 **Tests.** `TestABlockCannotKeepAKeyThatARivalHadMeanwhile`. `TestEachKindOfLockHoldsOrFailsItsTransaction` holds seventeen kinds of lock across a failover, a split, a `REINDEX`, a replaced index and a rewrite.
 
-**The cost.** A block that gives a key up writes a mark. One that has inserted can get 40001 without a rival, if it commits more than the retention after a rewrite, or has lost its locks and is older than the retention. `PrepareRequest` has two more fields in format 6.
+**The cost.** A block that gives a key up writes a mark. One that has inserted can get 40001 without a rival, if it commits more than the retention after a rewrite, or has lost its locks and is older than the retention, and others delete from its table. `PrepareRequest` has two more fields in format 6.

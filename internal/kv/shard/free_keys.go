@@ -3,7 +3,9 @@ package shard
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/shard/locktable"
@@ -26,9 +28,6 @@ func (l *leader) confirmFreeKeysUnlocking(ctx context.Context, in *intent, tenur
 		case tenure.Term == 0 || l.holds(in.Txn, tenure):
 			continue
 		case l.heldUntilThisTerm(in.Txn, tenure):
-			if l.freedIn&indexBit(index.ID) == 0 && index.LockedAs == 0 { // so a load outlasts an election, for however long
-				continue
-			}
 			index.Since = max(index.Since, l.began)
 		}
 		doubted = append(doubted, index)
@@ -54,8 +53,52 @@ func (l *leader) confirmFreeKeysUnlocking(ctx context.Context, in *intent, tenur
 	return l.runUnlocking(func() error { return l.checkNoRival(in.Writes, doubted) })
 }
 
-// indexBit stands for an index in a set that may seem to have more than was put in.
-func indexBit(index base.IndexID) uint64 { return 1 << (index % 64) }
+// freedTimes is what a replica remembers of tombstones that it may have collected. With that, a load can outlast both a failover and the retention.
+type freedTimes struct {
+	mu sync.Mutex
+	// unseen is the end of the read lease when the replica began to see every commit. It has seen all that followed a later lock.
+	unseen base.Timestamp
+	last   [64]base.Timestamp // by the bits of an indexSet
+}
+
+// begin follows each batch of commands. A child has not seen the commits that it was filled with.
+func (f *freedTimes) begin(before, after *state) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unseen == 0 || before.filling {
+		f.unseen = after.ReadLeaseEnd
+	}
+}
+
+func (f *freedTimes) note(indexes indexSet, at base.Timestamp) {
+	for ; indexes != 0; indexes &= indexes - 1 {
+		f.mu.Lock()
+		last := &f.last[bits.TrailingZeros64(indexes)]
+		*last = max(*last, at)
+		f.mu.Unlock()
+	}
+}
+
+// noneSince reports whether it is certain that no key has been given up in an index since a transaction locked some.
+func (f *freedTimes) noneSince(index shardapi.KeyIndex) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	last := func(id base.IndexID) base.Timestamp { return f.last[bits.TrailingZeros64(setOf(id))] }
+	return f.unseen != 0 && max(f.unseen, last(index.ID), last(cmp.Or(index.LockedAs, index.ID))) < index.Since
+}
+
+// freesIn returns the index in which a write gives a key up, if there is one.
+func freesIn(w *shardapi.Write) indexSet {
+	switch {
+	case w.Op != shardapi.Delete:
+		return 0
+	case w.Index != store.ReferenceIndex:
+		return setOf(w.Index)
+	case shardapi.IsGivenUpMark(w.Index, w.Bytes):
+		return setOf(shardapi.IndexOfGivenUp(w.Bytes))
+	}
+	return 0
+}
 
 func (m *machine) checkNoRival(writes shardapi.Writes, doubted []shardapi.KeyIndex) error {
 	reader, err := m.host.store.NewReader(m.id)
@@ -73,7 +116,7 @@ func (m *machine) checkNoRival(writes shardapi.Writes, doubted []shardapi.KeyInd
 		if err != nil {
 			return err
 		}
-		if index := doubted[i]; had > index.Since || index.Since < safePoint && !index.Rerouted {
+		if index := doubted[i]; had > index.Since || index.Since < safePoint && !index.Rerouted && !m.tallies.freed.noneSince(index) {
 			return &shardapi.Refusal{Reason: shardapi.LocksLost}
 		}
 	}

@@ -65,12 +65,14 @@ type openTallies struct {
 	end    base.Timestamp
 	counts map[base.IndexID]struct{ actual, stored int }
 	wide   tallies // of values that are in no tally yet
+	freed  freedTimes
 }
 
 func (m *machine) tallyPeriod() time.Duration { return m.host.trimPeriod / stepsPerTrim }
 
 // store adds to a writer's batch what its garbage changes in the records.
 func (o *openTallies) store(w *writer, period time.Duration) {
+	o.freed.note(w.frees, w.latest)
 	if len(w.hidden)+len(w.wide) == 0 {
 		return
 	}

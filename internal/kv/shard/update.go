@@ -47,7 +47,6 @@ func (l *leader) pushedUpdate(ctx context.Context, req *shardapi.PushedUpdateReq
 			err = &shardapi.Refusal{Reason: shardapi.LockHeld, Key: req.Key}
 		}
 		l.locks.NoteUse(req.Key.Index, req.Key.Bytes, req.ID, locktable.Update)
-		in.freesIn = indexBit(req.Key.Index)
 	}
 	if err == nil && updated.Op != shardapi.Check {
 		w := shardapi.Write{Key: req.Key, Op: updated.Op, Value: updated.Value, Expect: shardapi.Absent}

@@ -45,3 +45,8 @@ func GivenUpMark(index base.IndexID, key []byte) []byte {
 func IsGivenUpMark(index base.IndexID, key []byte) bool {
 	return index == store.ReferenceIndex && bytes.HasPrefix(key, []byte(givenUpPrefix))
 }
+
+// IndexOfGivenUp returns the index that GivenUpMark was given.
+func IndexOfGivenUp(mark []byte) base.IndexID {
+	return base.IndexID(binary.BigEndian.Uint32(mark[len(givenUpPrefix):]))
+}
