@@ -55,10 +55,8 @@ func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
 	if !dependsOnRows(failure) {
 		return failure
 	}
-	if s.grants.passedSnapshot {
-		if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
-			return err
-		}
+	if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
+		return err
 	}
 	// The buffer does not say which keys ON CONFLICT has found free.
 	if s.txn.upserts.any() {

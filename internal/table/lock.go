@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -339,6 +340,10 @@ func (s *Statement) ConfirmLocks(ctx context.Context) error {
 	commitsFirst := s.txn.autocommit && s.txn.buffer.Len() > 0
 	if commitsFirst || s.txn.isolation != txn.ReadCommitted {
 		s.grants.passedSnapshot = false
+	} else if s.returnsRows {
+		if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
+			return err
+		}
 	}
 	return s.confirmGrants(ctx)
 }
@@ -372,16 +377,21 @@ func (s *Statement) confirmGrants(ctx context.Context) error {
 
 // checkNotRewritten fails if one of the grants may be from a primary index that no longer gets writes. What looked like a row's newest version there may not be.
 func (s *Statement) checkNotRewritten(ctx context.Context, grants []grant) error {
-	var checked []base.IndexID
-	for _, g := range grants {
-		if !g.IsOfRow() || slices.Contains(checked, g.Index) {
+	schema, asked := s.txn.db.leases.Latest(), false
+	for i := 0; i < len(grants) && schema.Version != s.schema.Version; i++ {
+		table, index := s.schema.Published().IndexByID(grants[i].Index)
+		if table == nil || index != table.Primary() {
 			continue
 		}
-		checked = append(checked, g.Index)
-		if table, _ := s.schema.Published().IndexByID(g.Index); table != nil && !s.schema.Drafts(table.ID) {
-			if err := s.txn.checkStillPrimary(ctx, table); err != nil {
-				return err
+		if schema.Offline(table) && !asked { // other nodes may have the next version
+			newest, err := s.txn.db.leases.Newest(ctx)
+			if err != nil {
+				return cmp.Or(context.Cause(ctx), errCannotFollow(table))
 			}
+			schema, asked = newest, true
+		}
+		if still, _ := schema.IndexByID(index.ID); still == nil {
+			return errCannotFollow(table)
 		}
 	}
 	return nil

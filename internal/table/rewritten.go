@@ -57,7 +57,7 @@ func (t *Txn) checkFollowed(schema *catalog.Schema, fk *foreignKey) error {
 func (s *Statement) checkActions(from int) error {
 	var last *writeset.Table
 	for b := &s.txn.buffer; from < b.Len(); from++ {
-		if w := b.At(from); w.Table != last {
+		if w := b.At(from); w.Table != last && !s.txn.nesting.made(from) { // a routine has seen to its own rows, and may have truncated their table
 			last = w.Table
 			if table := s.schema.TableByID(last.ID); table != nil && table.Primary().ID != last.Primary.ID {
 				return errCannotFollow(table)

@@ -30,6 +30,8 @@ func TestAStatementThatWaitsForARowAcrossAMigration(t *testing.T) {
 		{"", "BEGIN; DELETE FROM a; COMMIT", add, refund, "", "SELECT count(*) FROM a", "0"},
 		{"", "SELECT 1 / (a.n + b.n - 110) FROM a, b FOR UPDATE", rewrite, transfer, "", "SELECT n FROM a", "90"},
 		{"", "BEGIN; SELECT a.n + b.n FROM a, b FOR UPDATE", rewrite, transfer, pgerr.SerializationFailure, "SELECT n FROM a", "90"},
+		{"", "BEGIN; INSERT INTO a VALUES (1)", rewrite, "DELETE FROM a", pgerr.SerializationFailure, "SELECT count(*) FROM a", "0"},
+		{"", "BEGIN; SELECT id FROM a FOR UPDATE", rewrite, "DELETE FROM a", pgerr.SerializationFailure, "SELECT count(*) FROM a", "0"},
 	} {
 		f.admin.Do(`DROP TABLE IF EXISTS a, b; CREATE TABLE a (id int PRIMARY KEY, n int, pad int); CREATE TABLE b (LIKE a);
 			INSERT INTO a VALUES (1, 100); INSERT INTO b VALUES (2, 0);` + c.setUp)
@@ -61,4 +63,13 @@ func TestASerializableBlockCommitsAfterReadingATableThatItHasUndone(t *testing.T
 		other.Do("UPDATE t SET v = v + 1")
 		f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
 	}
+}
+
+func TestAWritesFunctionMayRefillAnotherTable(t *testing.T) {
+	f := startEmpty(t)
+	f.admin.Do(`CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); CREATE TABLE scratch (n int);
+		CREATE FUNCTION work(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN TRUNCATE scratch; INSERT INTO scratch VALUES (k); RETURN k; END'`)
+	f.admin.Do("INSERT INTO t VALUES (work(1)), (work(2))")
+	f.admin.Do("UPDATE t SET parent = work(1)")
+	f.wantRows("SELECT count(*) FROM t JOIN scratch ON n = parent", "2")
 }

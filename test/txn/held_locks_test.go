@@ -264,3 +264,25 @@ func TestKnownBugARivalInAReplacedIndexIsForgotten(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+// The row's shard has prepared a commit whose outcome is open. See journal 2709.
+func TestKnownBugNowaitWaitsForACommitInDoubt(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--lease", "1m"}}).Node(1)
+	writer, conn := node.Connect(), node.Connect()
+	conn.Do("create table t (id int primary key, pad text); insert into t select generate_series(1, 20)")
+	lock := "select from t where id = " + conn.Text("select min(id) from t where ledgerline.shard_of('t', id) = 0") + " for update nowait"
+	between := node.Point("txn.between-prepares")
+	between.Hold()
+	done := writer.Go("begin; update t set pad = repeat('x', 10000); commit") // so large that each shard gets a call
+	between.AwaitHeld()
+	conn.Do("set statement_timeout = '3s'")
+	var bug error
+	awaitTrue(t, "the first shard to prepare", func() bool {
+		bug = conn.Try(lock)
+		return testcluster.Code(bug) == pgerr.QueryCanceled
+	})
+	between.Release()
+	<-done
+	knownbug.Expect(t, bug)
+}

@@ -1,0 +1,11 @@
+# NOWAIT waits for a commit in doubt
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+**How it showed.** In an independent check a gateway died in a commit on two shards, of which one had lost its majority. On the other, `NOWAIT`, `SKIP LOCKED` and `lock_timeout` all waited for that row.
+
+**The cause.** A leader waits for the intents under a lock, whatever the request says.
+
+**It is still open:** `TestKnownBugNowaitWaitsForACommitInDoubt`. No fix was tried. To end that wait would help only a statement that names its rows by key. Any other, such as a queue's,
+first reads them at its snapshot, and that read waits for the same intent. So reads and pushed-down updates would have to carry the patience too.
