@@ -156,6 +156,7 @@
 //   - table.statement: A statement has its schema and timestamp.
 //   - sql.copy-out: It is a COPY, and about to send rows.
 //   - sql.copy-as-of: It copies a table as of a time, and is about to write a batch.
+//   - table.replaced-confirmed: Its block drops or truncates a table, and has asked at its commit whether it still has its row locks.
 //   - table.searched: It has looked for a parent's children.
 //   - table.awaiting-rebuild: It needs the judgement of an invalid unique index, and is about to wait.
 //   - table.commit: It has checked its lease, and not yet sent the commit.
