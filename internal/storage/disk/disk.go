@@ -17,6 +17,7 @@ package disk
 
 import (
 	"errors"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,22 +54,40 @@ func (fs jobFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 type jobFile struct {
 	vfs.File
-	fs      vfs.FS
-	dir     string
+	fs  vfs.FS
+	dir string
+
+	mu      sync.Mutex
 	allowed int // bytes that it may write before it asks the file system again
 }
 
 func (f *jobFile) Write(data []byte) (int, error) {
+	if !f.hasRoom(len(data)) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(data)
+}
+
+func (f *jobFile) WriteAt(data []byte, at int64) (int, error) {
+	if !f.hasRoom(len(data)) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, at)
+}
+
+func (f *jobFile) hasRoom(bytes int) bool {
 	const step = 256 << 10
-	if len(data) > f.allowed {
-		f.allowed = max(len(data), step)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if bytes > f.allowed {
+		f.allowed = max(bytes, step)
 		if usage, err := f.fs.GetDiskUsage(f.dir); err == nil && Spare(usage) < uint64(f.allowed) {
 			f.allowed = 0
-			return 0, syscall.ENOSPC
+			return false
 		}
 	}
-	f.allowed -= len(data)
-	return f.File.Write(data)
+	f.allowed -= bytes
+	return true
 }
 
 // IsFull reports whether an error is for lack of space.

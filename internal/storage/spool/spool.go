@@ -6,8 +6,9 @@
 //   - The spools of one Space together hold no more memory than its budget.
 //   - Statements' files leave as much of the disk spare as they take, so that no query makes
 //     the node refuse writes. A job's files may take all that is spare.
-//   - A spool's file is unlinked as soon as it is made, so no crash leaves one
-//     behind.
+//   - A Space has at most MaxFiles files, however many spools it has, so that no client
+//     takes the descriptors that the Raft log, the store and etcd need.
+//   - A file is unlinked as soon as it is made, so no crash leaves one behind.
 //   - A block that comes back from disk has passed its checksum.
 //   - Files are written back as they grow. A large burst of dirty pages would
 //     hold up the Raft log's fsync on the same disk.
@@ -16,9 +17,7 @@ package spool
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"hash/crc32"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,9 +60,9 @@ type directory struct {
 	dir     string
 	forJob  bool
 	memory  *quota.Quota
-	files   atomic.Int64 // made so far, to name the next
+	files   filePool
 	spilled atomic.Int64
-	onDisk  atomic.Int64 // bytes of the files that are open
+	onDisk  atomic.Int64 // bytes that open spools have in the files
 	checked atomic.Int64 // what onDisk may rise to without a look at the free space
 }
 
@@ -113,37 +112,21 @@ func (s *Space) Spilled() int64 { return s.spilled.Load() }
 // New returns an empty spool, which the caller must close.
 func (s *Space) New() *Spool { return &Spool{space: s} }
 
-func (s *Space) createFile() (vfs.File, error) {
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
-		return nil, err
-	}
-	path := s.fs.PathJoin(s.dir, fmt.Sprintf("spool-%p-%d", s, s.files.Add(1)))
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(path); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: disk.WritebackBytes, NoSyncOnClose: true}), nil
-}
-
 // A Spool is a set of blocks that are freed together. It is safe for
 // concurrent use.
 type Spool struct {
 	space *Space
 
-	mu        sync.RWMutex
-	memory    [][]byte
-	reserved  int64
-	file      vfs.File // nil until a block does not fit in memory
-	fileBytes int64
-	closed    bool
+	mu       sync.RWMutex
+	memory   [][]byte
+	reserved int64
+	spilled  stream
+	closed   bool
 }
 
 // A Block says where in its spool some data is.
 type Block struct {
-	position int64 // an index into memory, or an offset in the file
+	position int64 // an index into memory, or an offset in what is spilled
 	length   uint32
 	checksum uint32
 	onDisk   bool
@@ -183,24 +166,24 @@ func (s *Spool) spill(data []byte, checksum uint32) (_ Block, err error) {
 	if fault.On("spool.disk-full") {
 		return Block{}, syscall.ENOSPC
 	}
-	if s.file == nil {
-		if s.file, err = s.space.createFile(); err != nil {
+	if s.spilled.file == nil {
+		if s.spilled.file, err = s.space.files.join(s.space.fs, s.space.dir); err != nil {
 			return Block{}, err
 		}
 	}
-	if err := s.space.takeDisk(int64(len(data))); err != nil {
+	size := int64(len(data))
+	if err := s.space.takeDisk(size); err != nil {
 		return Block{}, err
 	}
-	block := Block{position: s.fileBytes, length: uint32(len(data)), checksum: checksum, onDisk: true}
-	n, err := s.file.Write(data)
-	if n < len(data) {
-		s.space.releaseDisk(int64(len(data) - n))
+	block := Block{position: s.spilled.size, length: uint32(size), checksum: checksum, onDisk: true}
+	if err := s.spilled.append(data); err != nil {
+		s.space.releaseDisk(size)
+		return Block{}, err
 	}
-	s.fileBytes += int64(n)
-	heldBytes.Get().Add(int64(n))
-	spilledBytes.Add(float64(n))
-	s.space.spilled.Add(int64(n))
-	return block, err
+	heldBytes.Get().Add(size)
+	spilledBytes.Add(float64(size))
+	s.space.spilled.Add(size)
+	return block, nil
 }
 
 // Get returns a block's data, which the caller must not change. A block on
@@ -215,7 +198,7 @@ func (s *Spool) Get(b Block, buffer *[]byte) ([]byte, error) {
 		return s.memory[b.position], nil
 	}
 	*buffer = slices.Grow((*buffer)[:0], int(b.length))[:b.length]
-	if _, err := s.file.ReadAt(*buffer, b.position); err != nil {
+	if err := s.spilled.transfer(s.spilled.file.ReadAt, *buffer, b.position); err != nil {
 		return nil, err
 	}
 	if Checksum(*buffer) != b.checksum {
@@ -233,10 +216,11 @@ func (s *Spool) Close() {
 	}
 	s.closed, s.memory = true, nil
 	s.space.memory.Release(s.reserved)
-	heldBytes.Get().Add(-s.reserved - s.fileBytes)
-	if s.file != nil {
-		_ = s.file.Close() // nothing in it is wanted any more
-		s.space.releaseDisk(s.fileBytes)
+	heldBytes.Get().Add(-s.reserved - s.spilled.size)
+	if file := s.spilled.file; file != nil {
+		file.freeExtents(s.spilled.extents)
+		s.space.files.leave(file)
+		s.space.releaseDisk(s.spilled.size)
 	}
 }
 

@@ -50,7 +50,7 @@ func TestCorruptBlockIsRefused(t *testing.T) {
 	s := NewSpace(t.TempDir(), 0).New()
 	defer s.Close()
 	block := put(t, s, []byte("precious"))
-	if _, err := s.file.WriteAt([]byte("X"), 3); err != nil {
+	if _, err := s.spilled.file.WriteAt([]byte("X"), 3); err != nil {
 		t.Fatal(err)
 	}
 	if got, err := s.Get(block, new([]byte)); err == nil {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package spool
+
+func punchHole(descriptor uintptr, at, length int64) {}
