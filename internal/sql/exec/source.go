@@ -89,6 +89,9 @@ func (x *Execution) call(call *logical.Call) (logical.Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !table.kept {
+		return x.streamVirtual(call, args), nil
+	}
 	rows, err := table.find(&x.Env, call, args)
 	return logical.Iterate(rows), err
 }

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"iter"
 	"slices"
 
 	"ledgerline/internal/sql/logical"
@@ -9,9 +10,12 @@ import (
 )
 
 // A virtualTable has the rows of a logical.Source. A statement computes them once, so that all its readers see the same.
+// Those of a logical.LargeSource that take too much memory are computed for each reader instead.
 type virtualTable struct {
 	rows    [][]datum.Datum
 	indexes []virtualIndex
+	kept    bool // it has the rows
+	reads   int  // before it had them
 }
 
 // A virtualIndex finds rows by some columns. It is filled at its second use, because only
@@ -24,20 +28,49 @@ type virtualIndex struct {
 // maxVirtualIndexes keeps the indexes of a virtual table about as small as its rows.
 const maxVirtualIndexes = 8
 
-func (x *Execution) virtualTable(source *logical.Source) (*virtualTable, error) {
+// manyVirtualReads is how often a statement computes the rows of a large table before it gives them more memory.
+const manyVirtualReads = 8
+
+func (x *Execution) virtualTable(source *logical.Source) (_ *virtualTable, err error) {
 	shared := x.share()
-	if table := shared.virtual[source]; table != nil {
-		return table, nil
-	}
-	rows, err := source.Rows(&x.Env, nil)
-	if err != nil {
-		return nil, err
-	}
 	if shared.virtual == nil {
 		shared.virtual = map[*logical.Source]*virtualTable{}
 	}
-	shared.virtual[source] = &virtualTable{rows: rows}
-	return shared.virtual[source], nil
+	t := shared.virtual[source]
+	if t == nil {
+		t = new(virtualTable)
+		shared.virtual[source] = t
+	}
+	switch {
+	case t.kept:
+		return t, nil
+	case source.Large == nil:
+		t.rows, err = source.Rows(&x.Env, nil)
+		t.kept = err == nil
+	case t.reads == 0:
+		t.rows, t.kept, err = source.Large.RowsWithin(&x.Env, x.spillThreshold())
+	case t.reads == manyVirtualReads:
+		t.rows, t.kept, err = source.Large.RowsWithin(&x.Env, 3*x.spillThreshold())
+	}
+	t.reads++
+	return t, err
+}
+
+// A virtualStream is the function that stops a streamVirtual.
+type virtualStream func()
+
+func (stop virtualStream) close() { stop() }
+
+// streamVirtual reads a large table one row at a time.
+func (x *Execution) streamVirtual(call *logical.Call, values []datum.Datum) logical.Iterator {
+	var err error
+	next, stop := iter.Pull(func(yield func([]datum.Datum) bool) { err = call.Table.Large.Each(&x.Env, call.Keys, values, yield) })
+	x.own(virtualStream(stop))
+	return func(row []datum.Datum) (bool, error) {
+		found, ok := next()
+		copy(row, found)
+		return ok, err
+	}
 }
 
 // find returns the rows that have the given values in the call's Keys.

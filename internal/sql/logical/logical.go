@@ -44,6 +44,16 @@ type Source struct {
 	OID uint32
 	// NeedsTime says that it reads tables at the statement's snapshot.
 	NeedsTime bool
+	// Large is set for a virtual table that may not fit in memory.
+	Large LargeSource
+}
+
+// A LargeSource gives a statement the same rows each time, so they need not be kept.
+type LargeSource interface {
+	// RowsWithin returns all the rows, unless that takes more than so many bytes.
+	RowsWithin(env *expr.Env, bytes int) (rows [][]datum.Datum, fit bool, err error)
+	// Each yields the rows that have the values in the columns that keys lists, until yield returns false.
+	Each(env *expr.Env, keys []int, values []datum.Datum, yield func([]datum.Datum) bool) error
 }
 
 // A View is a query under a name. It is planned as a part of each statement that reads it.

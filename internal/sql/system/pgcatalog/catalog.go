@@ -152,7 +152,7 @@ func AddTo(system *plan.System, storage Storage, sequences *catalog.Sequences) (
 }
 
 func (c *Catalog) source(t *table) *plan.Source {
-	rows := func(env *expr.Env, _ row) ([]row, error) { return c.snapshot(env).rowsOf(t, env) }
+	rows := func(env *expr.Env, _ row) ([]row, error) { return c.snapshot(env).rowsOf(t, env, 0) }
 	if fill := liveFillers[t.name]; fill != nil {
 		rows = func(env *expr.Env, _ row) ([]row, error) {
 			w := &writer{table: t, env: env}
@@ -160,7 +160,11 @@ func (c *Catalog) source(t *table) *plan.Source {
 			return w.rows, cmp.Or(err, w.err)
 		}
 	}
-	return &plan.Source{Name: t.name, OID: t.oid, Columns: t.columns, Rows: rows}
+	source := &plan.Source{Name: t.name, OID: t.oid, Columns: t.columns, Rows: rows}
+	if fillers[t.name] != nil {
+		source.Large = largeSource{c, t}
+	}
+	return source
 }
 
 var views = sync.OnceValue(func() map[string]*logical.View {
@@ -237,7 +241,8 @@ func (c *Catalog) snapshotFrom(key viewpoint) *snapshot {
 }
 
 // rowsOf returns the rows of a table. The statement that computes them is charged for their memory.
-func (s *snapshot) rowsOf(t *table, env *expr.Env) ([]row, error) {
+// It fails with errEnough if that would be more than maxBytes, unless that is 0.
+func (s *snapshot) rowsOf(t *table, env *expr.Env, maxBytes int) ([]row, error) {
 	fill := fillers[t.name]
 	if fill == nil {
 		return nil, nil
@@ -245,12 +250,14 @@ func (s *snapshot) rowsOf(t *table, env *expr.Env) ([]row, error) {
 	if rows, ok := s.rows.Load(t); ok {
 		return rows.([]row), nil
 	}
-	w := &writer{table: t, env: env}
+	w := &writer{table: t, env: env, maxBytes: maxBytes}
 	fill(s, w)
-	if w.err == nil {
-		s.rows.Store(t, w.rows)
+	if w.err != nil {
+		env.Release(w.bytes)
+		return nil, w.err
 	}
-	return w.rows, w.err
+	s.rows.Store(t, w.rows)
+	return w.rows, nil
 }
 
 type row = []datum.Datum

@@ -53,7 +53,7 @@ var identityCodes = map[catalog.Identity]string{catalog.IdentityAlways: "a", cat
 func (s *snapshot) fillAttributes(w *writer) {
 	add := w.columns("attrelid attname atttypid attlen attnum attndims atttypmod attbyval attalign attstorage attnotnull atthasdef attidentity attcollation")
 	addDropped := w.columns("attrelid attname attnum attisdropped attstattarget attlen attbyval atttypmod attalign attstorage")
-	for _, r := range s.relations {
+	for _, r := range s.relationsFor(w, "attrelid") {
 		for i, column := range r.columns[:r.attributeCount()] {
 			if column.Hidden {
 				addDropped(r.oid, "........pg.dropped."+strconv.Itoa(i+1)+"........", i+1, true, 0, 4, true, -1, "i", "p")

@@ -79,9 +79,9 @@ func (s *snapshot) fillDefaultACLs(w *writer) {
 			switch items := s.aclItems(role.Defaults[id], roleOID(role)); {
 			case items == nil:
 			case s.scope(uint32(id), false) != nil:
-				add(firstOID+len(w.rows), roleOID(role), uint32(id), "r", items)
+				add(firstOID+w.count, roleOID(role), uint32(id), "r", items)
 			case s.schema.ObjectByID(id) == s.schema.Database(s.path.Database):
-				add(firstOID+len(w.rows), roleOID(role), 0, "r", append(s.defaultACL("r", roleOID(role)), items...))
+				add(firstOID+w.count, roleOID(role), 0, "r", append(s.defaultACL("r", roleOID(role)), items...))
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -77,12 +78,19 @@ func declaredDefault(t datum.Type, suffix string) datum.Datum {
 	return value
 }
 
-// A writer gathers the rows of a table.
+// A writer gathers the rows of a table, or passes them on.
 type writer struct {
 	table *table
 	env   *expr.Env
 	rows  []row
+	count int // of the rows so far
 	err   error
+
+	bytes, maxBytes int // of the rows that it has gathered; 0 for no limit
+
+	yield  func(row) bool // if set, it gets the rows that have the values in the keys, and none is kept
+	keys   []int
+	values row
 }
 
 // rowWork is what it costs to make a row, in the units of expr.Meter.
@@ -98,8 +106,8 @@ func (w *writer) columns(names string) func(values ...any) {
 		if w.err == nil {
 			w.err = w.env.Step(rowWork)
 		}
-		if w.err == nil {
-			w.err = w.env.Reserve(len(w.table.defaults) * datum.Null.Size())
+		if w.err == nil && w.yield == nil {
+			w.err = w.reserveRow()
 		}
 		if w.err != nil {
 			return
@@ -108,8 +116,26 @@ func (w *writer) columns(names string) func(values ...any) {
 		for i, position := range positions {
 			added[position] = valueOf(values[i])
 		}
-		w.rows = append(w.rows, added)
+		w.count++
+		if w.yield != nil {
+			w.pass(added)
+		} else {
+			w.rows = append(w.rows, added)
+		}
 	}
+}
+
+func (w *writer) reserveRow() error {
+	bytes := len(w.table.defaults) * datum.Null.Size()
+	if w.maxBytes > 0 && w.bytes+bytes > w.maxBytes {
+		return errEnough
+	}
+	err := w.env.Reserve(bytes)
+	if w.maxBytes > 0 && pgerr.Is(err, pgerr.OutOfMemory) { // others have taken it meanwhile
+		return errEnough
+	}
+	w.bytes += bytes
+	return err
 }
 
 // valueOf converts a Go value. A nil slice is NULL.
