@@ -59,6 +59,8 @@ type txnBlock struct {
 	home     home             // the session's
 
 	firstTxn   table.Txn // storage for each block's first table.Txn, which saves an allocation
+	keepsFirst bool      // firstTxn is not zero: see Session.dropEnded
+	schemas    schemaCharge
 	credit     admission.Credit
 	lastCommit base.Timestamp
 	period     uint64 // rises whenever the statements that were parsed so far get their types for good: see infer.go
@@ -211,6 +213,7 @@ func (b *txnBlock) beginTxn(autocommit bool) *table.Txn {
 		t = new(table.Txn)
 	}
 	*t, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
+	b.keepsFirst = true
 	t.SetSession(b.pid.Number())
 	t.SetFencing(&b.advisory)
 	t.SetTableLocks(b.locks.Session)

@@ -63,6 +63,7 @@ type Config struct {
 
 	StatementBytes int64        // for the parse trees and plans of large statements
 	SessionBytes   int64        // for the prepared statements and portals of all sessions
+	SchemaBytes    int64        // for the versions of the catalog that open transactions keep: see schemaMemory
 	Work           *quota.Quota // for expressions, sorts and groups
 	SpillDir       string       // where sorts and groups spill when Work is exhausted
 }
@@ -82,6 +83,7 @@ type Engine struct {
 	programs      programCache
 	largeQuota    *quota.Quota // see largeReservation
 	preparedQuota *quota.Quota // see preparedMemory
+	schemaMemory  *schemaMemory
 }
 
 // New returns an Engine. It has no goroutines of its own.
@@ -98,6 +100,7 @@ func New(config Config) *Engine {
 		plans:         newPlanCache(config.StatementBytes / 2),
 		largeQuota:    quota.New(config.StatementBytes),
 		preparedQuota: quota.New(config.SessionBytes),
+		schemaMemory:  newSchemaMemory(config.SchemaBytes),
 	}
 }
 

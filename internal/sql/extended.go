@@ -42,7 +42,7 @@ func (s *Session) Prepare(ctx context.Context, name, text string, parameterOIDs 
 
 	var q *query
 	part, footprint := parts[0], parts[0].Footprint()
-	if err := s.large.grow(ctx, footprint, s.MayHoldLocks()); err != nil {
+	if err := s.reserveLarge(ctx, footprint); err != nil {
 		return err
 	}
 	if footprint > smallFootprint {
@@ -137,7 +137,7 @@ func (s *Session) reload(ctx context.Context, statement *Statement, inferAgain b
 	if !statement.evicted {
 		return statement, nil
 	}
-	if err := s.large.grow(ctx, statement.footprint, s.MayHoldLocks()); err != nil {
+	if err := s.reserveLarge(ctx, statement.footprint); err != nil {
 		return nil, err
 	}
 	q, err := s.engine.plans.parseLarge(statement.query.text, statement.query.declared, statement.footprint)

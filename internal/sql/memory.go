@@ -26,17 +26,27 @@ type largeReservation struct {
 	bytes int64
 }
 
-// grow waits for memory, if the footprint is large. A session that may hold locks
-// or already holds memory has priority, since others may be waiting for it.
-func (r *largeReservation) grow(ctx context.Context, footprint int64, mayHoldLocks bool) error {
+// reserveLarge waits for memory, if the footprint is large.
+func (s *Session) reserveLarge(ctx context.Context, footprint int64) error {
 	if footprint <= smallFootprint {
 		return nil
 	}
-	err := admission.Reserve(ctx, r.quota, "statement", footprint, mayHoldLocks || r.bytes > 0)
+	err := s.Reserve(ctx, s.large.quota, "statement", footprint, s.MayHoldLocks() || s.large.bytes > 0)
 	if err == nil {
-		r.bytes += footprint
+		s.large.bytes += footprint
 	}
 	return err
+}
+
+// Reserve is admission.Reserve for memory that other sessions may hold while they wait for this one's locks.
+func (s *Session) Reserve(ctx context.Context, q *quota.Quota, what string, bytes int64, working bool) error {
+	switch b := &s.block; {
+	case len(b.locks.named) > 0 || b.advisory.HoldsAny(): // the node does not know who waits for those
+		return admission.ReserveForHolder(ctx, q, what, bytes, func() bool { return true })
+	case b.txn != nil && b.txn.MayHoldLocks():
+		return admission.ReserveForHolder(ctx, q, what, bytes, b.txn.MayBeAwaited)
+	}
+	return admission.Reserve(ctx, q, what, bytes, working)
 }
 
 // release ends a call that may have reserved memory. p is the portal that it ran, or nil.

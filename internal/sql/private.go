@@ -239,6 +239,9 @@ func (s *privateStatement) run(ctx context.Context, isJob bool) (command string,
 	} else {
 		err = txn.SetSchema(private)
 	}
+	if err == nil {
+		err = s.chargeSchemas()
+	}
 	if err != nil {
 		return "", err
 	}

@@ -76,6 +76,7 @@ func (s *Session) Close() {
 	s.stopListening()
 	s.portals.closeAllBut(nil)
 	s.statements.closeAll()
+	s.dropEnded()
 	leaked := s.memory.Used()
 	s.memory.Close()
 	if leaked != 0 {
@@ -169,6 +170,7 @@ func (s *Session) finishCall(err *error) {
 		*err = shown
 	}
 	s.variables.giveBack()
+	s.dropEnded()
 	s.settings.Report(s.client)
 }
 

@@ -51,7 +51,7 @@ func (s *Session) parseQuery(ctx context.Context, text string) ([]simpleStatemen
 	for _, part := range parts {
 		footprint += part.Footprint()
 	}
-	if err := s.large.grow(ctx, footprint, s.MayHoldLocks()); err != nil {
+	if err := s.reserveLarge(ctx, footprint); err != nil {
 		return nil, err
 	}
 	statements := make([]simpleStatement, len(parts))

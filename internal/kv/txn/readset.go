@@ -145,11 +145,14 @@ func (t *Txn) noteRead(id base.ShardID, span shardapi.Span) {
 
 func (t *Txn) addRead(id base.ShardID, span shardapi.Span) {
 	if t.reads == nil {
-		t.reads = readSet{}
+		t.reads, t.readCharge.account = readSet{}, t.db.readMemory.Account(readAllowance)
 	}
 	spans := t.reads[id]
 	if slices.ContainsFunc(spans, func(s shardapi.Span) bool { return s.Index == span.Index && isWholeIndex(s) }) {
 		return
+	}
+	if t.readCharge.coarse {
+		span = shardapi.Span{Index: span.Index}
 	}
 	if len(span.Start) > maxReadBoundBytes {
 		span.Start = span.Start[:maxReadBoundBytes]
@@ -158,15 +161,29 @@ func (t *Txn) addRead(id base.ShardID, span shardapi.Span) {
 		span.End = shardapi.PrefixSpan(span.Index, span.End[:maxReadBoundBytes]).Limit()
 	}
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
-	spans = append(spans, span)
-	if len(spans) > maxReadSpans {
-		for i, s := range spans {
-			spans[i] = shardapi.Span{Index: s.Index}
-		}
-		slices.SortFunc(spans, func(a, b shardapi.Span) int { return int(a.Index) - int(b.Index) })
-		spans = slices.CompactFunc(spans, func(a, b shardapi.Span) bool { return a.Index == b.Index })
+	t.reads[id] = append(spans, span)
+	t.readCharge.bytes += spanBytes(span)
+	if len(spans) >= maxReadSpans && !t.readCharge.coarse {
+		t.widenReads(id)
 	}
-	t.reads[id] = spans
+	t.chargeReads()
+}
+
+// widenReads has the transaction count as having read the whole of each index that it has read on a shard.
+func (t *Txn) widenReads(id base.ShardID) {
+	for _, s := range t.reads[id] {
+		t.readCharge.bytes -= spanBytes(s)
+	}
+	t.reads[id] = wholeIndexes(t.reads[id])
+	t.readCharge.bytes += len(t.reads[id]) * spanBytes(shardapi.Span{})
+}
+
+// forgetReads comes at the end of a transaction.
+func (t *Txn) forgetReads() {
+	if t.reads != nil {
+		t.readCharge.account.Close()
+		t.reads, t.readCharge = nil, readCharge{}
+	}
 }
 
 func isWholeIndex(s shardapi.Span) bool { return len(s.Start) == 0 && len(s.End) == 0 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/sql"
 	"ledgerline/internal/sql/pgwire/copydata"
 	"ledgerline/internal/sql/plan"
@@ -54,9 +53,9 @@ func (m *copyMemory) Cover(rowBytes int) error {
 		switch {
 		case m.held == 0:
 			step = min(step, firstCopyStep)
-			err = admission.Reserve(m.ctx, q, "row", step, false)
+			err = m.conn.session.Reserve(m.ctx, q, "row", step, false)
 		case m.held <= firstCopyStep:
-			err = admission.Reserve(m.ctx, q, "row", step, true)
+			err = m.conn.session.Reserve(m.ctx, q, "row", step, true)
 		default:
 			step = needed - m.held
 			taken := q.TryAcquire(step)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/resource/quota"
 )
 
@@ -30,7 +29,7 @@ func (c *conn) readLargeBody(ctx context.Context, f *frame) error {
 	bytes := messageCopies * int64(length)
 	if length > smallMessageBytes {
 		if err := c.await(ctx, *f, func(ctx context.Context) error {
-			return admission.Reserve(ctx, c.server.messages, "message", bytes, c.session.MayHoldLocks())
+			return c.session.Reserve(ctx, c.server.messages, "message", bytes, c.session.MayHoldLocks())
 		}); err != nil {
 			return err
 		}
