@@ -23,7 +23,7 @@ func TestCatalogsDescribeAColumnWhoseEnumIsMissing(t *testing.T) {
 		t.Fatal("the table is not described")
 	}
 	for _, table := range tables() {
-		if _, err := s.rowsOf(table, &expr.Env{Meter: expr.Meter{Context: t.Context()}}); err != nil {
+		if _, err := s.rowsOf(table, &expr.Env{Meter: expr.Meter{Context: t.Context()}}, 0); err != nil {
 			t.Errorf("%s: %v", table.name, err)
 		}
 	}
