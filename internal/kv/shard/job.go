@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 )
 
 // An IndexOp is something that an index job asks of a shard. Each is safe to repeat.
@@ -92,7 +93,30 @@ func (l *leader) pin(ctx context.Context, req *IndexOpRequest) (refused bool, er
 	return true, nil
 }
 
+// maxMarking bounds the builds that log their SST sets on a shard at once. Each reads the store,
+// which keeps files open beyond its share of the descriptors.
+const maxMarking = 2
+
 func (l *leader) markIngested(ctx context.Context, req *IndexOpRequest) (refused bool, err error) {
+	var hasTurn bool
+	err = l.runUnlocking(func() error {
+		waiting, cancel := context.WithTimeoutCause(ctx, maxWait, errWaitTimeout)
+		defer cancel()
+		err := l.ingester.marking.Acquire(waiting, 1)
+		hasTurn = err == nil
+		if hasTurn {
+			fault.Reach("shard.marking")
+		} else {
+			fault.Reach("shard.marking-put-off")
+		}
+		return err
+	})
+	if hasTurn {
+		defer l.ingester.marking.Release(1)
+	}
+	if err != nil {
+		return false, err
+	}
 	p := sstSet{Index: req.Index, Snapshot: l.state.indexes[req.Index].Snapshot}
 	return l.logSSTSet(ctx, sideload{sstSet: p})
 }

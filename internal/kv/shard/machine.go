@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard/locktable"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/storage/store"
 )
 
@@ -59,7 +60,7 @@ type machine struct {
 func loadMachine(h *Host, group *replica.Group, id base.ShardID) (*machine, error) {
 	m := &machine{host: h, group: group, id: id, prepares: map[shardapi.ID]*prepare{}, reads: map[base.IndexID]*IndexReport{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.ingester = ingester{host: h, group: group, shard: id, lifetime: m.ctx, state: m.current}
+	m.ingester = ingester{host: h, group: group, shard: id, lifetime: m.ctx, state: m.current, marking: quota.New(maxMarking)}
 	return m, m.load()
 }
 

@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,11 +16,13 @@ const (
 	// compactionPause comes before a compaction learns that the disk is full,
 	// since Pebble starts the next at once.
 	compactionPause = time.Second
+	// maxDescriptorWait ends the wait of a node whose limit is simply too low.
+	maxDescriptorWait = 30 * time.Second
 
 	compaction vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// A RetryingFS is a file system whose writes wait for space instead of failing.
+// A RetryingFS is a file system whose writes wait for space, or for a descriptor, instead of failing.
 // Neither the Raft log nor Pebble's manifest can go on after a failed write,
 // but both can after a slow one.
 //
@@ -50,10 +54,27 @@ func (fs *RetryingFS) retry(try func() error) error {
 
 func (fs *RetryingFS) retryOpen(open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	if err := fs.retry(func() (err error) { file, err = open(); return err }); err != nil {
+	if err := fs.retry(func() (err error) { file, err = awaitDescriptor(open); return err }); err != nil {
 		return nil, err
 	}
 	return retryingFile{file, fs}, nil
+}
+
+// awaitDescriptor repeats an open while the process or the machine has no descriptor left. A burst of reads can
+// take the store past its share of them for a moment. Reads do not wait, since they hold others meanwhile.
+func awaitDescriptor(open func() (vfs.File, error)) (vfs.File, error) {
+	for waited := time.Duration(0); ; waited += retryPause {
+		file, err := open()
+		if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) || waited >= maxDescriptorWait {
+			return file, err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// OpenDir implements vfs.FS.
+func (fs *RetryingFS) OpenDir(name string) (vfs.File, error) {
+	return awaitDescriptor(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 // Create implements vfs.FS.
