@@ -13,3 +13,4 @@ A reading of the code found a second reference to the schema, `restrictedBy`, fo
 Cost: one transaction's storage is zeroed twice.
 
 Tests: `TestIdleSessionsKeepNoRow`, `TestSessionsKeepOnlyTheCatalogsThatTheyAreChargedFor`. Both count what survives a collection.
+The first once stored its wide rows, and failed now and then under the race detector, where Pebble puts its memtables and cache in the heap in half of all processes.

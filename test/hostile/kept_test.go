@@ -54,7 +54,8 @@ func TestIdleSessionsKeepNoRow(t *testing.T) {
 	t.Parallel()
 	node, admin := startWithLittleMemory(t)
 	admin.Do("CREATE TABLE w (id serial PRIMARY KEY, body text)")
-	for _, end := range []string{"ROLLBACK", "SELECT 1 / 0", "ROLLBACK AND CHAIN", "COMMIT"} {
+	// The wide value is never stored, since under the race detector the store may keep its memory in the heap.
+	for _, end := range []string{"ROLLBACK", "SELECT 1 / 0", "ROLLBACK AND CHAIN", "UPDATE w SET body = ''; COMMIT"} {
 		const sessions = 16
 		before := reachableMB(t, node)
 		for range sessions {
