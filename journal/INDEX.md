@@ -107,6 +107,9 @@ This page is generated. [README.md](README.md) says how.
 | [1882](1882-a-deferred-unique-constraint-is-left-to-the-commit.md) | A deferred unique constraint is left to the commit, and equal NULLs are routed by value | current |
 | [1883](1883-where-ddl-on-a-small-table-spends-its-time.md) | DDL on a small table has no one slow step | current. Nothing was changed |
 | [2535](2535-a-resumed-build-keeps-its-fence.md) | A resumed build replayed all the writes of its pause | current |
+| [2760](2760-a-list-of-duplicates-held-up-a-connection.md) | A list of duplicates held up a connection | current |
+| [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
+| [2764](2764-four-waits-that-stay.md) | Four known bugs of schema changes that stay | current. All are open. These are arguments, and no code was tried |
 
 ## Backfill: scanning, sorting and SST ingestion
 
@@ -291,6 +294,7 @@ This page is generated. [README.md](README.md) says how.
 | [390](390-large-commits-stall-nodes.md) | Allow a longer silence while large messages stall the nodes, and store a large prepare in pieces | current |
 | [1921](1921-propose-a-groups-commands-together.md) | Propose a group's commands together, just before the log's next write | current. It replaces the held messages of [95](095-hold-proposals-during-a-sync.md) |
 | [1923](1923-quiesce-groups-and-ration-renewals.md) | With hundreds of shards on a node, groups quiesce and read leases are renewed less often | current. It adds to [136](136-cheap-idle-nodes.md) |
+| [2761](2761-no-third-sync-on-a-slow-disk.md) | A commit waits for no third sync on a slow disk | current. It limits the queue of [1921](1921-propose-a-groups-commands-together.md) to fast disks |
 
 ## Recovery from old, empty, full and corrupt disks
 
@@ -321,7 +325,8 @@ This page is generated. [README.md](README.md) says how.
 | [2531](2531-a-flush-behind-stalled-writes.md) | A scan's flush waited behind stalled writes | current |
 | [2532](2532-a-build-waited-for-a-dropped-index.md) | On a full disk, a build waited for the removal of another index | current |
 | [2533](2533-a-build-waited-for-a-full-log.md) | A build waited for a log that had no space | current |
-| [2583](2583-a-cold-start-waits-for-a-lost-node.md) | A restart of all nodes waits for one that was lost just before | current. The bug is open |
+| [2583](2583-a-cold-start-waits-for-a-lost-node.md) | A restart of all nodes waits for one that was lost just before | current. The wait remains |
+| [2803](2803-a-start-without-its-store-erased-the-log.md) | A start without its store erased the log | current |
 
 ## Placement and leadership
 
@@ -509,7 +514,7 @@ This page is generated. [README.md](README.md) says how.
 | [2301](2301-unit-tests-under-stalls.md) | Unit tests under stalls and late threads | current |
 | [2310](2310-how-near-the-cluster-tests-run-to-their-limits.md) | How near the cluster tests run to their limits | current |
 | [2320](2320-what-fresh-seeds-fail-on.md) | What fresh seeds of the simulation fail on | current |
-| [2321](2321-two-ways-in-which-a-unique-build-delays-an-insert.md) | Two ways in which a unique build delays an insert | current. Both are open |
+| [2321](2321-two-ways-in-which-a-unique-build-delays-an-insert.md) | Two ways in which a unique build delays an insert | current. Journals [2760](2760-a-list-of-duplicates-held-up-a-connection.md) and [2761](2761-no-third-sync-on-a-slow-disk.md) fix both |
 | [2360](2360-tests-of-plans-and-counts.md) | Tests of plans and counts wait for what they rest on | current |
 | [2381](2381-give-ci-room.md) | Give CI room, at the cost of its time | current |
 | [2390](2390-a-check-of-the-steadied-tests.md) | An independent check of the steadied tests, and of the fixes beside them | current |
@@ -792,7 +797,7 @@ This page is generated. [README.md](README.md) says how.
 | [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout | current |
 | [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart | current |
 | [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself | current |
-| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves | current. The attempt failed, and its code was not kept |
+| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves | current. The attempt failed, and its code was not kept. [Journal 2762](2762-a-write-leaves-a-doubt.md) builds what was left |
 | [1430](1430-date-part-rounds-as-postgresql-does.md) | `date_part` rounds as PostgreSQL does, from format version 5 | current |
 | [1431](1431-older-constraints-go-by-corrected-values.md) | Older constraints go by the corrected values | current |
 | [1432](1432-a-view-does-not-fail-a-backup.md) | A view that cannot be printed does not fail a backup | current. A neighbouring case is open: see the end |
@@ -955,13 +960,13 @@ This page is generated. [README.md](README.md) says how.
 | [2507](2507-literals-in-stored-expressions.md) | Literals in WHEN, RETURN and defaults keep their meaning | current |
 | [2508](2508-functions-that-differed.md) | Functions that differed from PostgreSQL in plain use | current |
 | [2509](2509-small-differences-in-queries.md) | Small differences from PostgreSQL in queries | current |
-| [2571](2571-a-key-that-served-as-a-lock.md) | Two blocks held one new key, and both committed | current |
+| [2571](2571-a-key-that-served-as-a-lock.md) | Two blocks held one new key, and both committed | current. [2701](2701-a-commit-confirms-its-free-keys.md) fixes what it leaves open |
 | [2572](2572-ddl-that-made-no-lock-due.md) | SET SCHEMA and a cascade made no lock due | current |
 | [2573](2573-work-that-named-no-table.md) | A function, a sequence or a trigger was read before the block's locks | current |
 | [2574](2574-rollback-to-released-a-lock-of-earlier-ddl.md) | ROLLBACK TO released the lock of earlier DDL | current |
 | [2575](2575-lock-table-skipped-the-check-of-the-snapshot.md) | LOCK TABLE skipped the check of a block's snapshot | current |
-| [2576](2576-a-commit-into-a-rotated-table.md) | A writer committed into a table that had been rotated away | current |
-| [2577](2577-a-rewrite-forgot-a-lost-row-lock.md) | A block's rewrite forgot that it had lost a row lock | current |
+| [2576](2576-a-commit-into-a-rotated-table.md) | A writer committed into a table that had been rotated away | current. [2700](2700-a-commit-after-a-rename.md) extends it to every rename |
+| [2577](2577-a-rewrite-forgot-a-lost-row-lock.md) | A block's rewrite forgot that it had lost a row lock | current. [2702](2702-row-locks-in-a-table-that-goes.md) fixes what it leaves open |
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [2579](2579-a-trigger-deleted-an-unchecked-duplicate.md) | A trigger deleted a duplicate before it was checked | current |
 | [2600](2600-a-value-was-carried-past-its-conversion.md) | A transaction that has read a table cannot write once another has converted it | current |
@@ -974,3 +979,48 @@ This page is generated. [README.md](README.md) says how.
 | [2607](2607-the-defaults-of-a-rewrite-were-not-sent.md) | The feed did not send the defaults that a rewrite gave | current |
 | [2608](2608-a-failed-block-dropped-a-publication.md) | A failed block dropped a publication | current |
 | [2609](2609-listening-again-lost-a-notification.md) | UNLISTEN and LISTEN in one block lost a notification | current |
+| [2700](2700-a-commit-after-a-rename.md) | A block committed into a table that had been renamed | current |
+| [2701](2701-a-commit-confirms-its-free-keys.md) | A block kept a key that a rival had meanwhile | current |
+| [2702](2702-row-locks-in-a-table-that-goes.md) | Row locks went unnoticed with a dropped or truncated table | current |
+| [2703](2703-a-unique-value-stays-locked-across-a-reindex.md) | A REINDEX forgot the locks on unique values | current |
+| [2704](2704-a-dead-nodes-advisory-locks.md) | A dead node's advisory locks stayed in pg_locks, and its pids were given again | current |
+| [2705](2705-a-wait-across-a-rewrite.md) | FOR UPDATE showed half of a commit after a rewrite | current |
+| [2706](2706-a-move-without-a-new-column.md) | A waiting statement moved a row without a new column's value | current |
+| [2707](2707-a-read-of-an-undone-table.md) | A serializable block failed for a table that it had undone | current |
+| [2708](2708-a-function-that-refills-a-table.md) | A write failed for good if its function refilled a table | current |
+| [2709](2709-nowait-and-a-commit-in-doubt.md) | NOWAIT waits for a commit in doubt | current |
+| [2720](2720-temporary-files-used-up-the-descriptors.md) | Temporary files used up a node's descriptors | current |
+| [2721](2721-idle-sessions-kept-their-last-transaction.md) | Idle sessions kept their last transaction | current |
+| [2722](2722-transactions-kept-copies-of-the-catalog.md) | Transactions kept copies of the catalog, uncharged | current |
+| [2723](2723-serializable-reads-were-not-charged.md) | What SERIALIZABLE transactions had read was not charged | current |
+| [2724](2724-a-holder-of-locks-waited-for-its-waiters-memory.md) | A holder of locks waited for its waiters' memory | current |
+| [2725](2725-describing-one-table-built-every-column.md) | Describing one table built the rows of every column | current |
+| [2726](2726-hundreds-of-builds-took-the-store-past-its-descriptors.md) | Hundreds of builds took the store past its descriptors | current |
+| [2740](2740-jobs-go-on-without-a-hung-disk.md) | Jobs go on without a node whose disk hangs | current |
+| [2741](2741-an-imported-snapshot-was-collected.md) | An imported snapshot was collected while it was open | current |
+| [2742](2742-restarts-ended-a-retained-snapshot.md) | Restarts ended a retained snapshot early | current |
+| [2743](2743-status-was-healthy-while-writes-failed.md) | Status was healthy while writes failed | current |
+| [2744](2744-status-advised-a-useless-removal.md) | Status advised a removal that left shards down | current |
+| [2745](2745-a-snapshot-was-retained-too-late.md) | A snapshot was retained too late, and the call said true | current |
+| [2780](2780-a-restore-has-room-for-later-columns.md) | A restore has room for later columns | current |
+| [2781](2781-copy-long-arrays-in-pieces.md) | COPY takes long arrays in pieces | current |
+| [2782](2782-a-listed-table-stays-logged.md) | A table that a publication lists stays logged | current |
+| [2783](2783-order-updates-that-hand-on-a-value.md) | Order the updates that hand on a unique value | current |
+| [2784](2784-the-feed-waited-for-a-pause-in-ddl.md) | The feed waited for a pause in DDL | current |
+| [2785](2785-an-old-view-followed-the-readers-path.md) | An old view followed its reader's path | current |
+| [2786](2786-a-restore-gives-its-user-nothing.md) | A restore gives its user nothing | current |
+| [2787](2787-a-running-statement-missed-a-setval.md) | A running statement missed a setval | current |
+| [2788](2788-a-long-array-stopped-an-increment.md) | A long array stopped the replay of an increment | current |
+| [2789](2789-a-batched-copy-missed-a-rewrite.md) | A batched COPY missed a rewrite | current |
+| [2790](2790-a-full-catalog-had-no-room-for-a-restore.md) | A full catalog had no room for a restore | current |
+| [2800](2800-an-overload-raced-an-index.md) | An overload and an index that it would change both committed | current |
+| [2801](2801-two-more-things-that-drivers-send.md) | A parameter beside a `cidr`, and the list of prepared statements | current |
+| [2802](2802-a-handler-swallowed-a-retry.md) | A handler swallowed the error that asks for a retry | current |
+| [2804](2804-a-build-across-the-upgrade-ended-invalid.md) | A build across the upgrade ended invalid, and failed writers | current |
+| [2805](2805-a-write-after-a-blocks-truncate-was-lost.md) | A write after a block's TRUNCATE was lost | current |
+| [2806](2806-a-moment-had-the-names-of-another.md) | A restored moment had the names of another | current |
+| [2807](2807-a-harmless-statement-ended-an-increment.md) | A harmless statement ended an increment | current |
+| [2808](2808-increments-went-on-across-a-loss.md) | Increments went on across an accepted loss | current |
+| [2809](2809-a-time-an-hour-into-an-increment-was-refused.md) | A time over an hour into an increment was refused | current |
+| [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
+| [2811](2811-routines-ran-with-other-rights.md) | Routines ran with other rights than in PostgreSQL | current |
