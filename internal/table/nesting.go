@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
@@ -41,6 +42,7 @@ type Change struct {
 	Event    catalog.Events
 	Assigned []int // the columns that an update sets
 	Old, New []datum.Datum
+	IsAction bool // of a foreign key
 }
 
 var (
@@ -48,6 +50,9 @@ var (
 	errTriggered     = pgerr.New(pgerr.TriggeredDataChange, "tuple to be updated or deleted was already modified by an operation triggered by the current command").
 				WithHint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 )
+
+// IsConcurrentUpdate reports whether a 40001 is for a row that another transaction has written.
+func IsConcurrentUpdate(err error) bool { return errors.Is(err, errConcurrentUpdate) }
 
 // AllowNesting comes before a statement that may be interrupted. Its transaction may then have several, whatever Begin was told.
 func (t *Txn) AllowNesting() {
@@ -168,11 +173,11 @@ func (s *Statement) beginAction(fk *foreignKey, removals []removal) error {
 func (fk *foreignKey) changeFor(r *removal) Change {
 	switch {
 	case r.next == nil && fk.actionFor(*r) == catalog.Cascade:
-		return Change{Table: fk.child.Table, Event: catalog.OnDelete}
+		return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnDelete}
 	case r.next == nil && len(fk.Cleared) > 0:
-		return Change{Table: fk.child.Table, Event: catalog.OnUpdate, Assigned: fk.Cleared}
+		return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnUpdate, Assigned: fk.Cleared}
 	}
-	return Change{Table: fk.child.Table, Event: catalog.OnUpdate, Assigned: fk.Columns}
+	return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnUpdate, Assigned: fk.Columns}
 }
 
 // Replace updates a locked row or, without New, deletes it. It checks the new row, and fires the table's triggers.

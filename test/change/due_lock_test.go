@@ -54,6 +54,18 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 			f.runBehindAWriter(other, "ALTER TABLE t ALTER id DROP DEFAULT; "+read)
 		})
 	}
+	for _, discard := range []string{"DROP TRIGGER archive ON t; TRUNCATE t", "ALTER TABLE t DROP x", "DROP TABLE t", "DROP TYPE e CASCADE", "ALTER TABLE t RENAME TO old"} {
+		run("a copy before "+discard, func(f *fixture, other *testcluster.Conn) {
+			f.admin.Do("BEGIN; INSERT INTO log SELECT id FROM t; " + discard)
+			other.Do("SET lock_timeout = 10")
+			other.Fails(pgerr.LockNotAvailable, "INSERT INTO t (id) VALUES (1)")
+			f.admin.Do("COMMIT")
+		})
+	}
+	run("a read that has copied nothing", func(f *fixture, other *testcluster.Conn) {
+		f.admin.Do("BEGIN; TABLE t; ALTER TABLE t DROP x")
+		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")
+	})
 	run("a cascade that reaches nothing", func(f *fixture, other *testcluster.Conn) {
 		f.admin.Do("BEGIN; ALTER INDEX t_pkey RENAME TO t_key; DROP VIEW IF EXISTS missing CASCADE; SELECT * FROM log")
 		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")
@@ -102,6 +114,7 @@ func commitIntoARotatedTable(f *fixture, other *testcluster.Conn) {
 
 	other.Do("BEGIN; INSERT INTO log VALUES (2)")
 	f.admin.Do("ALTER TABLE log RENAME TO events; CREATE VIEW log AS SELECT * FROM events")
-	other.Do("COMMIT")
-	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "2")
+	other.Fails(pgerr.SerializationFailure, "COMMIT")
+	other.Do("INSERT INTO events VALUES (3)")
+	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "3")
 }

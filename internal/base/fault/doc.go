@@ -157,6 +157,7 @@
 //   - table.statement: A statement has its schema and timestamp.
 //   - sql.copy-out: It is a COPY, and about to send rows.
 //   - sql.copy-as-of: It copies a table as of a time, and is about to write a batch.
+//   - table.replaced-confirmed: Its block drops or truncates a table, and has asked at its commit whether it still has its row locks.
 //   - table.searched: It has looked for a parent's children.
 //   - table.awaiting-rebuild: It needs the judgement of an invalid unique index, and is about to wait.
 //   - table.commit: It has checked its lease, and not yet sent the commit.
@@ -174,6 +175,7 @@
 //   - backfill.duplicates-scan: It reads the whole index.
 //   - change.queued: A job is queued.
 //   - change.rebuilding: The migration is about to try the rebuild of an index.
+//   - change.awaiting-build: The migration holds the revision back for a client's build.
 //   - change.revising: The migration has dealt with the indexes, and is about to raise the revision.
 //   - change.swapping: It has raised the revision, and is about to swap an index for its successor.
 //   - change.up.STATE, change.down.STATE: Its index is in that state.

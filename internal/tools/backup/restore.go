@@ -14,14 +14,14 @@ import (
 
 // A restore may lose a connection during a commit, and may be killed and run again. So it records each
 // batch in a table of the cluster. The table is made first and dropped last, so it also marks the
-// cluster as half restored, and its name says from which backup.
+// cluster as half restored, and its name says from which backup. The catalog's limits know this prefix.
 const markerPrefix = "ledgerline_restore_"
 
 const (
 	// A file is always cut into the same batches, which must fit a transaction on the smallest node.
 	batchBytes, batchRows = 1 << 20, 8192
-	// maxLineBytes is ample for the text of the largest row.
-	maxLineBytes = 128 << 20
+	// maxLineBytes is the longest text of a row that a node prints.
+	maxLineBytes = 1 << 30
 
 	restoreStreamsPerNode = 3
 	// definitionsAtOnce bounds the tables that are made, and the indexes that are built, at the same time.

@@ -114,6 +114,10 @@ type Config struct {
 	Peers []string
 	// Others are the other nodes of the cluster, as the disk has them (cold.go).
 	Others []string
+	// Leavers are the rest of those: the drained, dead and removed ones.
+	Leavers []string
+	// Home, if set, returns the ID of the cluster that the node has joined, or 0.
+	Home func() uint64
 	// Founded says that the node knows its cluster to exist, so that empty disks are no reason to begin one.
 	Founded bool
 	// MayFound reports whether the operator is asking for a new cluster. It must not block.
@@ -277,6 +281,9 @@ func (m *Member) status() status {
 		}
 	}
 	state.Voters = m.Known()
+	if m.Home != nil {
+		state.Home = m.Home()
+	}
 	if state.Membership.Index == 0 || len(state.Membership.Members) == 0 {
 		state.Membership = unconfirmedMembership(m.Known())
 	}
