@@ -1,10 +1,12 @@
 package change
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -117,4 +119,20 @@ func commitIntoARotatedTable(f *fixture, other *testcluster.Conn) {
 	other.Fails(pgerr.SerializationFailure, "COMMIT")
 	other.Do("INSERT INTO events VALUES (3)")
 	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "3")
+}
+
+func TestKnownBugAWriteAfterABlocksFirstTruncateComesBeforeIt(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--lease", "1m"}}).Node(1)
+	block, other := n.Connect(), n.Connect()
+	block.Do("CREATE TABLE t (id int)")
+	block.Do("BEGIN; TRUNCATE t")
+	other.Do("SET lock_timeout = '1min'")
+	acknowledged := other.Try("INSERT INTO t VALUES (1)") == nil
+	block.Do("INSERT INTO t VALUES (2); COMMIT")
+	var bug error
+	if acknowledged && other.Int("SELECT count(*) FROM t") == 1 {
+		bug = errors.New("TRUNCATE has removed a row that was inserted after it had returned")
+	}
+	knownbug.Expect(t, bug)
 }
