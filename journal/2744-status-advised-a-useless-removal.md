@@ -7,7 +7,7 @@ Subject: Bugs that independent checks found.
 
 **The cause.** Copies are rebuilt only under a leader, which a shard with one copy of three cannot elect. `status` advised the removal of any node that was down, and then passed over removed ones.
 
-**The fix.** Of a node that such a shard needs, it says to start it, on an empty directory if need be, and not to remove it. It names a removed one too.
+**The fix.** Of a node that such a shard needs, it says to start it, on an empty directory if need be, and not to remove it. It names a removed one too, even if its replicas have been assigned elsewhere and cannot move: our first version missed that.
 `node remove` does not refuse, because it is also how an operator ends a restarted replica's wait, or the time quorum's.
 
 **The test.** `TestStatusLeadsOutOfTheLossOfTwoNodesOfFive` removes both nodes anyway, and follows the advice until `status` exits with 0.

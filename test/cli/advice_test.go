@@ -82,7 +82,7 @@ func TestStatusLeadsOutOfTheLossOfTwoNodesOfFive(t *testing.T) {
 		n.Start()
 	}
 	testcluster.Eventually(t, "their copies to be rebuilt elsewhere", func() error {
-		if left := conn.Int("SELECT count(*) FROM ledgerline.nodes WHERE state = 'removed' AND replicas > 0"); left > 0 {
+		if left := conn.Int("SELECT count(*) FROM ledgerline.nodes WHERE state = 'removed' AND replicas + moving > 0"); left > 0 {
 			return fmt.Errorf("%d nodes have some", left)
 		}
 		return nil

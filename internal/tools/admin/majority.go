@@ -9,8 +9,11 @@ import (
 // Copies are rebuilt only under a leader, so to remove such a node mends nothing.
 func (s *survey) needed() map[int64]bool {
 	live, needed := map[int64]bool{}, map[int64]bool{}
+	leaderless := slices.ContainsFunc(s.Shards, func(shard Shard) bool { return shard.Leader == 0 })
 	for _, node := range s.Nodes {
 		live[node.ID] = node.Live
+		// A shard no longer lists a replica that is to move away, though that votes until a leader has moved it.
+		needed[node.ID] = leaderless && !node.Live && node.Moving > 0
 	}
 	for _, shard := range s.Shards {
 		down := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id int64) bool { return live[id] })

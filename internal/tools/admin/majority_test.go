@@ -1,0 +1,17 @@
+package admin
+
+import "testing"
+
+func TestANodeIsNeededUntilItsReplicaHasMoved(t *testing.T) {
+	s := survey{Status: Status{
+		Nodes:  []Node{{ID: 1, Live: true}, {ID: 2, Live: true}, {ID: 3, Live: true}, {ID: 4, State: "removed", Moving: 1}},
+		Shards: []Shard{{Replicas: []int64{1, 2, 3}}},
+	}}
+	if !s.needed()[4] {
+		t.Error("it is not needed, though its shard cannot move without a leader")
+	}
+	s.Shards[0].Leader = 1
+	if s.needed()[4] {
+		t.Error("it is needed, though its shard has a leader")
+	}
+}
