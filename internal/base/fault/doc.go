@@ -163,6 +163,8 @@
 //   - table.commit: It has checked its lease, and not yet sent the commit.
 //   - tablelock.firm: A table lock's record is firm, and the nodes have yet to be asked.
 //   - txn.advance-snapshot, txn.stale-snapshot: A query's first read is to advance its snapshot, or the query must run again.
+//   - txn.gc-asked, txn.gc-published: The nodes have been asked about a new GC safe point, or its round has ended.
+//   - txn.awaiting-safe-point: The import of a snapshot waits for the end of that round.
 //   - txn.compared: Held shards have been compared with all others, and any loss has been announced.
 //   - txn.between-prepares: A commit has one node left to ask: itself, if it leads any of the shards.
 //   - txn.after-prepare: Its prepares have returned.
