@@ -18,10 +18,11 @@ import (
 type sightings struct {
 	first *catalog.Schema
 	seen  map[catalog.TableID]*catalog.Table // each as it was first used
+	meant []catalog.Meaning                  // by its plans
 }
 
 func (s *sightings) forget() {
-	s.first = nil
+	s.first, s.meant = nil, nil
 	clear(s.seen)
 }
 
@@ -31,8 +32,23 @@ func (s *sightings) addPlan(schema *catalog.Schema, p *plan.Plan) (err error) {
 		if use.Table != nil {
 			err = cmp.Or(err, s.add(schema, use.Table.ID))
 		}
+		err = cmp.Or(err, s.addMeaning(schema.Published(), schema.Published().MeaningOf(use.StoredID(), use.Via == nil)))
 	}
 	return err
+}
+
+// addMeaning holds a call to one meaning of each relation, also if it only reads, and at several snapshots.
+func (s *sightings) addMeaning(published *catalog.Schema, now catalog.Meaning) error {
+	if now.Relation == nil || slices.Contains(s.meant, now) {
+		return nil
+	}
+	if slices.ContainsFunc(s.meant, func(m catalog.Meaning) bool { return m.Overlaps(now) && m.IsLostIn(published) }) {
+		return errChangedDuringCall(now.Relation)
+	}
+	if !slices.ContainsFunc(s.meant, func(m catalog.Meaning) bool { return m.Covers(now) }) {
+		s.meant = append(s.meant, now)
+	}
+	return nil
 }
 
 // add notes the use of an object, and fails if that does not fit an earlier one.
@@ -84,6 +100,8 @@ func changeBetween(was, is *catalog.Table) (change definitionChange) {
 		return unchanged
 	case was.Routine != nil && was.Routine.Body != is.Routine.Body:
 		return replaced
+	case was.IsTable() && is.HasOtherValues(was):
+		return reshaped
 	case was.IsTable() && was.Primary().ID != is.Primary().ID && is.Rewritten != nil:
 		change = altered
 	}

@@ -23,6 +23,9 @@ import (
 // bringUpToDate makes a table's buffered rows fit its definition at the commit. It gives them the
 // volatile defaults that they lack, and enforces the constraints that their statements did not know.
 func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table) error {
+	if err := d.checkNewDefaults(buffered, table); err != nil {
+		return err
+	}
 	altered := table.Revision != buffered.Revision
 	if !altered && table.Target == nil || d.schema.Drafts(table.ID) {
 		return nil

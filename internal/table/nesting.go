@@ -140,7 +140,7 @@ func (s *Statement) checkResumed() error {
 	if s.interrupted && s.followed != len(s.txn.used.followed) {
 		return errConcurrentUpdate
 	}
-	return s.checkNotConverted()
+	return cmp.Or(s.checkNotConverted(), s.checkReadMeanings())
 }
 
 // HasWritten reports whether the statement has replaced a row already, so that Update or Delete would leave it alone.

@@ -25,6 +25,8 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 			'DECLARE r record; BEGIN SELECT * INTO r FROM t; r.id := 2 + pause(); INSERT INTO t SELECT r.*; END'`
 		guarded = `CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS
 			'BEGIN PERFORM FROM t; PERFORM pause(); UPDATE t SET balance = balance + 1; EXCEPTION WHEN OTHERS THEN NULL; END'`
+		rereads = `CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS
+			'DECLARE was int := (SELECT balance FROM t); BEGIN PERFORM pause(); ASSERT was = (SELECT balance FROM t); RETURN was; END'`
 		returns = "CREATE TABLE seen (n int); CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'SELECT pause(); SELECT * FROM t'"
 	)
 	for i, c := range []struct{ define, call, migration, check, want string }{
@@ -34,6 +36,9 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 		{trigger, insert, "ALTER TABLE t ADD fee int DEFAULT 1;" + books("new.balance * 100 + new.fee"), "TABLE ledger", "701"},
 		{trigger, insert, "ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME balance TO id;" + books("new.id * 100"), "TABLE ledger", "700"},
 		{guarded, "SELECT f()", "ALTER TABLE t DROP legacy", "SELECT balance FROM t", "101"},
+		{rereads, "SELECT f()", "ALTER TABLE t ALTER balance TYPE bigint USING balance * 100", "SELECT f()", "10000"},
+		{rereads, "SELECT f()", "ALTER TABLE t RENAME balance TO x; ALTER TABLE t RENAME credit TO balance", "SELECT f()", "5000"},
+		{rereads + "; CREATE TABLE u AS SELECT 1 AS balance", "SELECT f()", "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t", "SELECT f()", "1"},
 		// A block is not run again, so these show that a harmless change fails nothing.
 		{trigger, "BEGIN;" + insert + "; COMMIT", "ALTER TABLE t ADD fee int; ALTER TABLE ledger ADD note text", "SELECT cents FROM ledger", "700"},
 		{trigger, "BEGIN;" + insert + "; COMMIT", books("100 * new.balance"), "TABLE ledger", "700"},

@@ -81,6 +81,11 @@ func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 	if err := x.Env.Reserve(p.Bytes); err != nil {
 		return err
 	}
+	for i := range p.Uses {
+		if err := x.Statement.Use(p.Uses[i].StoredID(), p.Uses[i].Via == nil, p.Writes != ""); err != nil {
+			return err
+		}
+	}
 	x.returns, x.columns = p.Columns != nil || p.Copy != nil, p.Columns
 	if p.Copy != nil && !p.Copy.In {
 		x.columns = p.Copy.Columns

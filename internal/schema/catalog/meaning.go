@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ledgerline/internal/value/datum"
+)
+
+// A Meaning is what a statement has taken a table or a view to be.
+type Meaning struct {
+	Relation *Table
+	// namespace is nil if a view has led to the relation. That follows ids and slots, so no name matters to it.
+	namespace *Table
+}
+
+// MeaningOf returns that of a relation, which is nil in it if s has none with the id.
+func (s *Schema) MeaningOf(id TableID, byName bool) Meaning {
+	m := Meaning{Relation: s.tables[id]}
+	if byName && m.Relation != nil {
+		m.namespace = s.Scope(m.Relation.Namespace)
+	}
+	return m
+}
+
+// Overlaps reports whether two meanings are of one relation, or of one name.
+func (m Meaning) Overlaps(other Meaning) bool {
+	return m.Relation.ID == other.Relation.ID || m.hasNameOf(other)
+}
+
+func (m Meaning) hasNameOf(other Meaning) bool {
+	return m.Relation.Name == other.Relation.Name && m.namespace != nil && other.namespace != nil && m.namespace.FullName() == other.namespace.FullName()
+}
+
+// Covers reports whether a later meaning is lost only if m is.
+func (m Meaning) Covers(later Meaning) bool {
+	sameName := func(a, b Column) bool { return a.Name == b.Name }
+	return m == later || m.Relation.ID == later.Relation.ID && sameQuery(m.Relation.View, later.Relation.View) &&
+		(later.namespace == nil || m.hasNameOf(later) && slices.EqualFunc(m.Relation.Columns, later.Relation.Columns, sameName))
+}
+
+// IsLostIn reports whether the same words lead to other rows or columns in a later schema: because the relation's name or
+// a column's has passed to another, or a view has another query. A name that now means nothing misleads nobody.
+func (m Meaning) IsLostIn(s *Schema) bool {
+	was := m.Relation
+	is := cmp.Or(s.tables[was.ID], was)
+	if !sameQuery(was.View, is.View) {
+		return true
+	}
+	if m.namespace == nil {
+		return false
+	}
+	if namespace := s.Object(m.namespace.FullName()); namespace != nil {
+		if heir := s.Object(Name{namespace.Inside(), was.Name}); heir != nil && heir.ID != was.ID {
+			return was.View == nil || !sameQuery(was.View, heir.View) || passesColumnName(was, heir)
+		}
+	}
+	return is != was && passesColumnName(was, is)
+}
+
+func passesColumnName(was, is *Table) bool {
+	for slot := range was.Columns {
+		if name := was.Columns[slot].Name; slot >= len(is.Columns) || is.Columns[slot].Name != name {
+			if _, taken := is.Column(name); taken {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func sameQuery(a, b *View) bool {
+	if a == b || a == nil || b == nil {
+		return a == b
+	}
+	return a.Query == b.Query && slices.EqualFunc(a.Relations, b.Relations, func(a, b Binding) bool {
+		for slot := range a.Reads {
+			if slot >= len(b.Columns) || a.Columns[slot] != b.Columns[slot] {
+				return false
+			}
+		}
+		return a.ID == b.ID && maps.EqualFunc(a.Reads, b.Reads, datum.Type.Same)
+	})
+}

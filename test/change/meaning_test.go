@@ -1,0 +1,85 @@
+package change
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// An acrossCase is a block that is open across another's migration, whose transactions are separated by "|".
+type acrossCase struct {
+	before, migration, after string
+	code                     pgerr.Code
+}
+
+func runAcross(t *testing.T, setup string, cases []acrossCase) {
+	f := startEmpty(t)
+	block := f.owner.Connect()
+	for i, c := range cases {
+		path := fmt.Sprint("SET search_path = s", i)
+		f.admin.Do(fmt.Sprintf("CREATE SCHEMA s%d; %s; %s", i, path, setup))
+		block.Do(path)
+		block.Do(c.before)
+		for step := range strings.SplitSeq(c.migration, "|") {
+			f.admin.Do(step)
+		}
+		if err := block.Try(c.after); testcluster.Code(err) != c.code {
+			t.Errorf("%q, then another's %q: %q gave %v, want the code %q", c.before, c.migration, c.after, err, c.code)
+		}
+		block.Do("ROLLBACK")
+	}
+}
+
+func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
+	const (
+		setup = `CREATE TABLE item (id int PRIMARY KEY, price int, cents int, at timestamp); INSERT INTO item VALUES (1, 10, 1000, '2020-01-01');
+			CREATE TABLE copy (id int, price int); CREATE TABLE log (n int); CREATE VIEW prices AS SELECT price FROM item;
+			CREATE FUNCTION price_of(k int) RETURNS int LANGUAGE sql STABLE AS 'SELECT price FROM item WHERE id <= k'`
+		read, insert = "SELECT price FROM item", "BEGIN; INSERT INTO item VALUES (2, 20)"
+		repeatable   = "BEGIN ISOLATION LEVEL REPEATABLE READ; "
+		serializable = "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO log VALUES (1); "
+		cursor       = "BEGIN; DECLARE c CURSOR FOR SELECT price_of(i) FROM generate_series(1, 3) i; FETCH c"
+		swapColumns  = "ALTER TABLE item RENAME price TO old; ALTER TABLE item RENAME cents TO price"
+		swapTables   = "ALTER TABLE item RENAME TO old; ALTER TABLE copy RENAME TO item"
+		sameView     = "CREATE OR REPLACE VIEW prices AS SELECT price FROM item"
+		harmless     = "ALTER TABLE item ADD note text, DROP cents; ALTER TABLE item RENAME at TO made | CREATE INDEX ON item (price) |" + sameView
+		retry        = pgerr.SerializationFailure
+	)
+	runAcross(t, setup, []acrossCase{
+		{repeatable + read, swapColumns, read, retry},
+		{repeatable + "TABLE prices", "CREATE OR REPLACE VIEW prices AS SELECT cents AS price FROM item", "TABLE prices", retry},
+		{repeatable + "TABLE prices", swapColumns + "|" + sameView, "TABLE prices", retry},
+		{repeatable + "SELECT at::text FROM item", "SET LOCAL timezone = 'UTC'; ALTER TABLE item ALTER at TYPE timestamptz", "SELECT at::text FROM item", retry},
+		{cursor, swapColumns, "FETCH c", retry},
+		{"BEGIN; " + read + " FOR UPDATE", swapColumns, "UPDATE item SET price = 11", retry},
+		{"BEGIN; " + read, swapColumns, "INSERT INTO log VALUES (10)", retry},
+		{insert, swapColumns, read, retry},
+		{insert, swapColumns, "COMMIT", retry},
+		{insert, "ALTER TABLE item RENAME TO old; CREATE VIEW item AS TABLE copy", "COMMIT", retry},
+		{serializable + read, swapTables, "COMMIT", retry},
+		{serializable + "TABLE prices", "CREATE OR REPLACE VIEW prices AS SELECT price FROM copy", "COMMIT", retry},
+		{"BEGIN; INSERT INTO log VALUES (1)", "BEGIN; ALTER TABLE log ALTER n TYPE numeric; COMMIT", "TABLE log", retry},
+		{"BEGIN; INSERT INTO log VALUES (1)", "TRUNCATE log", "TABLE log", retry},
+
+		{serializable + "TABLE prices; " + read, harmless, "TABLE prices; UPDATE item SET price = 11; COMMIT", ""},
+		{cursor, harmless, "FETCH c", ""},
+		{repeatable + "TABLE prices", swapColumns, "TABLE prices; INSERT INTO log VALUES (10); COMMIT", ""},
+		{repeatable + "TABLE prices", "DROP VIEW prices; " + sameView, "TABLE prices", ""},
+		{"BEGIN; " + read, swapTables, read + "; COMMIT", ""},
+		{serializable + read + "; " + swapColumns, "SELECT 1", "UPDATE item SET price = 1100; COMMIT", ""},
+	})
+}
+
+func TestAnOpenInsertMissesNoDefault(t *testing.T) {
+	const insert, retry = "BEGIN; INSERT INTO t (id) VALUES (2)", pgerr.SerializationFailure
+	runAcross(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1)", []acrossCase{
+		{insert, "ALTER TABLE t ADD w int | ALTER TABLE t ALTER w SET DEFAULT 1", "COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 1", "COMMIT", retry},
+
+		{"BEGIN; INSERT INTO t VALUES (2, 2); UPDATE t SET v = NULL WHERE id = 1", "ALTER TABLE t ALTER v SET DEFAULT 1", "COMMIT", ""},
+		{insert, "ALTER TABLE t ADD w int DEFAULT 1, ADD x int | ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", ""},
+	})
+}
