@@ -104,5 +104,7 @@ func (s *Statement) checkReadMeanings() error {
 // a serializable one for what it has read, since the shards would look for conflicts where nobody writes any more.
 func (c *commit) checkMeanings() error {
 	validatesReads := c.isolation == txn.Serializable && (c.buffer.Len() > 0 || c.closes())
-	return c.session.meanings.check(c.hold.Schema, func(m catalog.Meaning) bool { return validatesReads || c.HasWritten(m.Relation.ID) })
+	return c.session.meanings.check(c.hold.Schema, func(m catalog.Meaning) bool {
+		return validatesReads || c.HasWritten(m.Relation.ID) && c.hold.Schema.TableByID(m.Relation.ID) != nil // a drop has its own error
+	})
 }

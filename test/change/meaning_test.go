@@ -75,7 +75,11 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 
 func TestAnOpenInsertMissesNoDefault(t *testing.T) {
 	const insert, retry = "BEGIN; INSERT INTO t (id) VALUES (2)", pgerr.SerializationFailure
+	const volatile = "ALTER TABLE t ADD w float DEFAULT random() "
 	runAcross(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1)", []acrossCase{
+		{insert, volatile + "| ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", retry},
+		{insert, volatile + "; ALTER TABLE t ALTER w SET DEFAULT 2", "TABLE t", retry},
+		{insert, volatile + "| ALTER TABLE t ALTER w DROP DEFAULT, ALTER v TYPE numeric", "COMMIT", retry},
 		{insert, "ALTER TABLE t ADD w int | ALTER TABLE t ALTER w SET DEFAULT 1", "COMMIT", retry},
 		{insert, "ALTER TABLE t ALTER v SET DEFAULT 1", "COMMIT", retry},
 

@@ -266,6 +266,13 @@ func (t *Table) LacksDefaults(stored int) bool {
 	return slices.ContainsFunc(t.Columns[min(stored, len(t.Columns)):], func(c Column) bool { return c.Filled })
 }
 
+// CannotFill reports whether a row with that many columns lacks a volatile default that has since been dropped or replaced.
+func (t *Table) CannotFill(stored int) bool {
+	return slices.ContainsFunc(t.Columns[min(stored, len(t.Columns)):], func(c Column) bool {
+		return c.Filled && (c.LaterDefault || c.Default == nil && c.Sequence == nil)
+	})
+}
+
 // MayHaveLostDefault reports whether a row with that many columns, from before t was Rewritten, may lack a volatile
 // default that has since been converted. The catalog no longer has the default that the conversion expects.
 func (t *Table) MayHaveLostDefault(stored int) bool {
@@ -275,7 +282,7 @@ func (t *Table) MayHaveLostDefault(stored int) bool {
 			return true
 		}
 	}
-	return false
+	return t.CannotFill(stored)
 }
 
 // abandonAlteration ends a failed Alteration. If rows may have been given values for its new columns,

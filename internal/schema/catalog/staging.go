@@ -332,6 +332,7 @@ func (e *Edit) describe(w *StagedWork, running *Alteration, asserts []Check) err
 			return ErrCannotStage
 		}
 		column.Missing, column.Filled, column.Default, column.Sequence = was.Missing, was.Filled, was.Default, was.Sequence
+		column.LaterDefault = false
 	}
 	for _, key := range w.validated {
 		if fk := t.ForeignKey(key); fk != nil && (a.Rewrites(published) || !sameKey(fk, s, e.next)) {

@@ -90,6 +90,8 @@ type Column struct {
 	// and a job has stored a value in every row. A commit does so for a row that it finds without.
 	Missing *expr.Expr `json:",omitempty"`
 	Filled  bool       `json:",omitzero"`
+	// LaterDefault says that the default is no longer the one that Filled it. It is set only since wire.V6.
+	LaterDefault bool `json:",omitzero"`
 }
 
 // Identity says whether a column is GENERATED ... AS IDENTITY.
