@@ -58,7 +58,7 @@ func (s *Statement) Use(id catalog.TableID, byName, writes bool) error {
 	}
 	// A query with a snapshot of its own carries nothing over. To it the change is like any other commit.
 	oldSnapshot := t.KeepsSnapshot() || s.seesAs != nil && s.seesAs.schema != s.schema
-	err := t.session.meanings.check(published, func(m catalog.Meaning) bool {
+	err := t.used.meanings.check(published, func(m catalog.Meaning) bool {
 		return m.Overlaps(now) && (oldSnapshot || writes || t.HasWritten(m.Relation.ID))
 	})
 	if err == nil && oldSnapshot && now.Relation.HasOtherValues(t.firstRead(id)) {
@@ -69,7 +69,7 @@ func (s *Statement) Use(id catalog.TableID, byName, writes bool) error {
 	} else if err != nil {
 		return err
 	}
-	t.session.meanings.add(published, now)
+	t.used.meanings.add(published, now)
 	return s.checkFindsOwnRows(id)
 }
 
@@ -97,14 +97,14 @@ func (s *Statement) checkFindsOwnRows(id catalog.TableID) error {
 // checkReadMeanings fails a write, to whichever table, that may have been computed from one which has lost its meaning.
 func (s *Statement) checkReadMeanings() error {
 	t := s.txn
-	return t.session.meanings.check(t.hold.Schema, func(m catalog.Meaning) bool { return t.firstRead(m.Relation.ID) != nil })
+	return t.used.meanings.check(t.hold.Schema, func(m catalog.Meaning) bool { return t.firstRead(m.Relation.ID) != nil })
 }
 
 // checkMeanings fails a commit whose rows have missed the copy that now goes by their name. It also fails
 // a serializable one for what it has read, since the shards would look for conflicts where nobody writes any more.
 func (c *commit) checkMeanings() error {
 	validatesReads := c.isolation == txn.Serializable && (c.buffer.Len() > 0 || c.closes())
-	return c.session.meanings.check(c.hold.Schema, func(m catalog.Meaning) bool {
+	return c.used.meanings.check(c.hold.Schema, func(m catalog.Meaning) bool {
 		return validatesReads || c.HasWritten(m.Relation.ID) && c.hold.Schema.TableByID(m.Relation.ID) != nil // a drop has its own error
 	})
 }

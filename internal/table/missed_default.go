@@ -19,11 +19,11 @@ func errMissedDefault(table *catalog.Table) error {
 // checkNewDefaults fails if an inserted row has NULL in a column that has got a default since. Whoever has
 // set that may go on to backfill the NULLs, and rely on it for all later commits.
 func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Table) error {
-	first := slices.IndexFunc(d.session.meanings.list, func(m catalog.Meaning) bool { return m.Relation.ID == table.ID })
-	if first < 0 || d.session.meanings.list[first].Relation.Revision == table.Revision || d.schema.Drafts(table.ID) {
+	first := slices.IndexFunc(d.used.meanings.list, func(m catalog.Meaning) bool { return m.Relation.ID == table.ID })
+	if first < 0 || d.used.meanings.list[first].Relation.Revision == table.Revision || d.schema.Drafts(table.ID) {
 		return nil
 	}
-	was := d.session.meanings.list[first].Relation.Columns
+	was := d.used.meanings.list[first].Relation.Columns
 	var gained []int
 	for slot := range table.Columns {
 		c := &table.Columns[slot]

@@ -16,7 +16,6 @@ type session struct {
 	lockTimeout time.Duration
 	fencing     Fencing    // may be nil
 	tableLocks  TableLocks // likewise
-	meanings    meanings   // which stand in for locks on definitions: see meaning.go
 }
 
 // SetLockTimeout bounds each wait for a lock from now on, at the commit too, unless it is 0.

@@ -19,6 +19,7 @@ type usedDefinitions struct {
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
 	lockedUnder       []sharedName     // see names.go
+	meanings          meanings         // see meaning.go
 	firstWrites       []firstWrite     // see first_write.go
 	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
 }

@@ -16,7 +16,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
 		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision flaws",
 		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Columns Indexes Checks Offline Revision CopiedAt Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
-		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled Comment",
+		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault Comment",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment",
 		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Routines Renamed Checked Barrier",
