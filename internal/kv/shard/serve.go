@@ -34,7 +34,7 @@ func (h *Host) handleRequests() {
 	shardapi.GetMethod.HandleInline(t, h.tryGet)
 	shardapi.ScanMethod.Handle(t, h.serveScan)
 	shardapi.ScanMethod.HandleInline(t, h.tryScan)
-	fetchMethod.Handle(t, h.serveFetch)
+	fetchMethod.Handle(t, forJobs(h, h.serveFetch))
 	VacuumMethod.Handle(t, h.serveVacuum)
 	holdsMethod.Handle(t, h.serveHolds)
 	h.handleParts()
@@ -126,7 +126,9 @@ func (h *Host) serveAsLeader(shard base.ShardID, serve func(*leader) error) (red
 	err = h.withReplica(shard, func(m *machine) error {
 		m.group.CountRequest()
 		err := errNotLeader
-		m.ifLeader(func(l *leader) { err = serve(l) })
+		if !m.group.FollowsAnother() { // the machine learns that only between entries, which a disk can hold up
+			m.ifLeader(func(l *leader) { err = serve(l) })
+		}
 		if err := m.redirectIfCorrupt(err); !needsRedirect(err) {
 			return err
 		}
