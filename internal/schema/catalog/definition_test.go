@@ -20,7 +20,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment",
 		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Routines Renamed Checked Barrier",
-		reflect.TypeFor[Routine]():  "Name Params Result Set Procedure Language Body Bound BodyUses Inline Volatility Strict Definer Settings Private Executors Leakproof Parallel Cost Rows",
+		reflect.TypeFor[Routine]():  "Name Params Result Set Procedure Language Body Bound BodyUses Inline Overloaded Volatility Strict Definer Settings Private Executors Leakproof Parallel Cost Rows",
 		reflect.TypeFor[Trigger]():  "ID Name Events Columns Before EachRow Function BuiltIn Args Disabled Comment When Reads",
 		reflect.TypeFor[Enum]():     "Values",
 		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses Sound NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin LockedAs PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
