@@ -260,12 +260,10 @@ func (j buildJob) addIndex(e *catalog.Edit) error {
 
 var errTableGone = pgerr.New(pgerr.UndefinedTable, "the table to be indexed has been dropped")
 
-// MaxRestarts is how often a build starts again after an inconclusive failure (package gate), before it fails with that.
+// mayRestart reports whether the build has failed inconclusively (package gate). Each such failure takes a new write, so there is no limit.
 // An ALTER TABLE needs new ids, which its gateway must know if it waits for the job. So that starts a new job, unless it is detached.
-const MaxRestarts = 3
-
 func (j buildJob) mayRestart() bool {
-	return gate.IsInconclusive(j.Error) && !j.SkipSearch && j.Restarts < MaxRestarts
+	return gate.IsInconclusive(j.Error) && !j.SkipSearch
 }
 
 // restart begins a build again, in the version that removes its index. So nobody else can take the name.
