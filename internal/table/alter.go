@@ -23,6 +23,9 @@ import (
 // bringUpToDate makes a table's buffered rows fit its definition at the commit. It gives them the
 // volatile defaults that they lack, and enforces the constraints that their statements did not know.
 func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table) error {
+	if err := d.checkNewDefaults(buffered, table); err != nil {
+		return err
+	}
 	altered := table.Revision != buffered.Revision
 	if !altered && table.Target == nil || d.schema.Drafts(table.ID) {
 		return nil
@@ -153,6 +156,9 @@ func (t *Txn) fill(env *expr.Env, table *codec.Table, w *writeset.Write, row []d
 	stored := codec.RemainderOf(w.Row, len(table.Columns), 0)
 	if err := table.Decode(w.Row, row); err != nil || !table.LacksDefaults(stored.Columns) {
 		return err
+	}
+	if w.Base == nil && table.CannotFill(stored.Columns) {
+		return errMissedDefault(table.Table)
 	}
 	if err := t.db.setDefaults(env, &t.eval.draws, table.Table, stored.Columns, row); err != nil {
 		return err
