@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -15,6 +16,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -129,11 +131,41 @@ func (a *Authority) issue(to Dir, files Pair, template *x509.Certificate) error 
 	if err != nil {
 		return err
 	}
-	trusted, err := os.ReadFile(a.dir.CA().Cert)
+	trusted, err := a.trustedBy(to)
 	if err != nil {
 		return err
 	}
 	return errors.Join(replaceFile(to.CA().Cert, trusted, 0o644), writePEM(files.Cert, "CERTIFICATE", encoded, 0o644))
+}
+
+// trustedBy returns the new ca.crt of a directory. If that lists this authority already, the others in it
+// stay: while one is being replaced, some peers still have its certificates.
+func (a *Authority) trustedBy(dir Dir) ([]byte, error) {
+	trusted, err := os.ReadFile(a.dir.CA().Cert)
+	if err != nil {
+		return nil, err
+	}
+	present, err := os.ReadFile(dir.CA().Cert)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	own, listed := certificatesIn(trusted), certificatesIn(present)
+	for _, certificate := range listed {
+		if slices.Contains(listed, string(a.certificate.Leaf.Raw)) && !slices.Contains(own, certificate) {
+			trusted = fmt.Appendf(bytes.TrimSpace(trusted), "\n%s", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte(certificate)}))
+		}
+	}
+	return trusted, nil
+}
+
+// certificatesIn returns the DER form of each.
+func certificatesIn(text []byte) (all []string) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			all = append(all, string(block.Bytes))
+		}
+	}
+	return all
 }
 
 // keyFor returns a pair's key if this authority has certified it before, and otherwise replaces it. An authority is

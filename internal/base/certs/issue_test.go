@@ -47,3 +47,28 @@ func TestANewAuthorityCertifiesNoOldKey(t *testing.T) {
 		}
 	}
 }
+
+func TestIssuingKeepsTheOldAuthorityWhileItIsBeingReplaced(t *testing.T) {
+	old, oldErr := CreateAuthority(Dir(t.TempDir()))
+	next, nextErr := CreateAuthority(Dir(t.TempDir()))
+	if err := errors.Join(oldErr, nextErr); err != nil {
+		t.Fatal(err)
+	}
+	trustedIn := func(dir Dir) string {
+		text, err := os.ReadFile(dir.CA().Cert)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	both := trustedIn(next.dir) + trustedIn(old.dir)
+	for before, want := range map[string]string{both: both, trustedIn(old.dir): trustedIn(next.dir)} {
+		node := Dir(t.TempDir())
+		if err := errors.Join(os.WriteFile(node.CA().Cert, []byte(before), 0o600), next.IssueNode(node, "db1"), next.Renew(node)); err != nil {
+			t.Fatal(err)
+		}
+		if got := trustedIn(node); got != want {
+			t.Errorf("ca.crt has\n%s\nand not\n%s", got, want)
+		}
+	}
+}
