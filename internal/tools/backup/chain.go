@@ -82,6 +82,13 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 			return needed, through, l.checkWholeAt(through)
 		}
 	}
+	for i, l := range c { // a cut is dated by the clock of a later run, which may have shifted since
+		if l.Cut && l.After < timestampIn(c[i-1]) && timestampIn(c[i-1]) <= l.Snapshot {
+			if err := checkOneMoment(moment, timestampIn(c[i-1]), timestampIn(l)); err != nil {
+				return nil, 0, err
+			}
+		}
+	}
 	return nil, 0, fmt.Errorf("the backup does not cover %s, but only %s", moment, strings.Join(c.periods(), ", and "))
 }
 
@@ -137,8 +144,12 @@ var dateThenSpace = regexp.MustCompile(`^([\d-]+) `)
 // periods describes the moments that can be restored.
 func (c chain) periods() (periods []string) {
 	var from string
-	for _, l := range c {
-		if at := l.TakenAt.Format(time.RFC3339Nano); l.isIncrement() {
+	for i, l := range c {
+		end := l.TakenAt
+		if l.isIncrement() && end.Before(c[i-1].TakenAt) { // the clocks have shifted
+			end = c[i-1].timeOf(l.Snapshot)
+		}
+		if at := end.Format(time.RFC3339Nano); l.isIncrement() {
 			periods[len(periods)-1] = from + " to " + at
 		} else {
 			from, periods = at, append(periods, at)

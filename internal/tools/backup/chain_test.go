@@ -43,3 +43,21 @@ func TestATimeHoursIntoAnIncrementIsFound(t *testing.T) {
 		t.Errorf("the far future: got %v", err)
 	}
 }
+
+func TestATimeInACutIncrementBeforeALeapIsOfferedItsTimestamp(t *testing.T) {
+	const start, second = int64(time.Hour), int64(time.Second)
+	noon := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	leapt := chain{ // by 9 seconds, after the cut
+		{manifest: &manifest{Snapshot: start, TakenAt: noon}},
+		{manifest: &manifest{After: start, Cut: true, Snapshot: start + 5*second, TakenAt: noon.Add(-4 * time.Second)}},
+		{manifest: &manifest{Snapshot: start + 69*second, TakenAt: noon.Add(time.Minute)}},
+	}
+	for moment, want := range map[string]string{
+		"2027-01-08T12:00:03Z": "--at 3603000000000 if that time was before",
+		"2027-01-08T12:00:30Z": "only 2027-01-08T12:00:00Z to 2027-01-08T12:00:05Z",
+	} {
+		if _, _, err := leapt.upTo(moment); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", moment, err)
+		}
+	}
+}
