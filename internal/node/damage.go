@@ -116,10 +116,10 @@ func (n *node) ownShards() map[base.ShardID][]base.NodeID {
 	return own
 }
 
-// redundant reports whether every shard of this node is meant to be on another too.
+// redundant reports whether every shard of this node has reached another too.
 func (n *node) redundant() bool {
-	for _, others := range n.ownShards() {
-		if len(others) == 0 {
+	for shard := range n.ownShards() {
+		if n.placement.HasOnlyCopy(n.plane.Self(), shard) {
 			return false
 		}
 	}

@@ -136,6 +136,14 @@ func (m *Map) Holders(shard base.ShardID) []base.NodeID {
 	return slices.Concat(assignments[shard].Nodes, leaving)
 }
 
+// HasOnlyCopy reports whether a node holds a shard, and any other Holders have yet to receive it.
+func (m *Map) HasOnlyCopy(node base.NodeID, shard base.ShardID) bool {
+	holders := m.Holders(shard)
+	return slices.Contains(holders, node) && !slices.ContainsFunc(holders, func(other base.NodeID) bool {
+		return other != node && !slices.Contains(m.current.Load().assignments[shard].Arriving, other)
+	})
+}
+
 // OtherReplica returns a node to ask for a shard that is not assigned to this one, or 0. It picks at
 // random, since any one of them may be down.
 func (m *Map) OtherReplica(shard base.ShardID) base.NodeID {

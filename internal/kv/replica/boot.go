@@ -147,7 +147,8 @@ func (h *Host) openLog() (err error) {
 		return err
 	}
 	for shard := range h.shards {
-		if h.isSoleReplica(shard) && !h.config.TrustDisk {
+		placement := h.config.Placement
+		if sole := h.isSoleReplica(shard) || !placement.Gone(shard) && placement.HasOnlyCopy(h.self, shard); sole && !h.config.TrustDisk {
 			return fmt.Errorf("%w, and no other node has shard %d; %s", err, shard, trustHint)
 		}
 	}

@@ -54,6 +54,8 @@ type Placement interface {
 	// Replicas returns the nodes that should host a shard, the preferred leader first. The shard's leader
 	// changes the group's membership to match.
 	Replicas(base.ShardID) []base.NodeID
+	// HasOnlyCopy reports whether a node has a shard that has reached no other.
+	HasOnlyCopy(base.NodeID, base.ShardID) bool
 	// Founders returns a shard's initial voters. The result never changes.
 	Founders(base.ShardID) []base.NodeID
 	// Removed reports whether an operator has declared a node gone for good.

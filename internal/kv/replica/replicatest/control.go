@@ -71,6 +71,12 @@ func (p *Placement) Replicas(shard base.ShardID) []base.NodeID {
 	return p.Founders(shard)
 }
 
+// HasOnlyCopy implements replica.Placement.
+func (p *Placement) HasOnlyCopy(node base.NodeID, shard base.ShardID) bool {
+	nodes := p.Replicas(shard)
+	return len(nodes) == 1 && nodes[0] == node
+}
+
 // Move says where a shard should be, its preferred leader first.
 func (p *Placement) Move(shard base.ShardID, nodes ...base.NodeID) { p.moved.Store(shard, nodes) }
 
