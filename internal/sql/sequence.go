@@ -26,6 +26,9 @@ func (v *variables) NextValue(env *expr.Env, name string) (int64, error) {
 
 func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool) (int64, error) {
 	schema, err := v.schemaOf(env)
+	if err == nil && visible {
+		sequence, err = v.lockToDraw(env.Context, schema, sequence)
+	}
 	if err != nil {
 		return 0, err
 	}

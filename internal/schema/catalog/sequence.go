@@ -216,6 +216,51 @@ func (s *Schema) HasCounter(id SequenceID) bool {
 	return false
 }
 
+// SequenceWith finds a sequence by its counter.
+func (s *Schema) SequenceWith(id SequenceID) (NamedSequence, bool) {
+	for _, t := range s.tables {
+		for found := range s.sequencesOf(t) {
+			if found.ID == id {
+				return found, true
+			}
+		}
+	}
+	return NamedSequence{}, false
+}
+
+// HeirOf returns the sequence whose counter has taken the place of one in an earlier schema, or nil.
+func (s *Schema) HeirOf(id SequenceID, earlier *Schema) *Sequence {
+	if old, ok := earlier.SequenceWith(id); ok {
+		return s.heirOf(old)
+	}
+	return nil
+}
+
+func (s *Schema) heirOf(old NamedSequence) (heir *Sequence) {
+	if t := s.tables[old.Record.ID]; t != nil && t.Sequence != nil {
+		heir = t.Sequence
+	} else if old.Owner != nil && s.tables[old.Owner.ID] != nil && old.Slot < len(s.tables[old.Owner.ID].Columns) {
+		heir = s.tables[old.Owner.ID].Columns[old.Slot].Sequence
+	}
+	if heir == nil || heir.ID == old.ID || s.HasCounter(old.ID) {
+		return nil
+	}
+	return heir
+}
+
+// ReplacedCounters returns, in order, the counters that other sessions may draw from and that have heirs in a private schema.
+func (s *Schema) ReplacedCounters() (ids []SequenceID) {
+	for id := range s.drafted {
+		for old := range s.published.sequencesOf(s.published.tables[id]) {
+			if !s.IsTemporary(old.Record.Namespace) && s.heirOf(old) != nil {
+				ids = append(ids, old.ID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // SetSequence replaces a sequence by a changed copy.
 func (e *Edit) SetSequence(found NamedSequence, change func(*Sequence)) {
 	t, sequence := e.next.tables[found.Record.ID].Clone(), *found.Sequence

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -38,6 +39,11 @@ func tableLockRow(env *expr.Env, entry tablelock.Entry) row {
 		name = label(env, t.FullName())
 	} else if t := schemaOf(env).Published().ObjectByID(entry.Table); t != nil {
 		name = label(env, t.FullName())
+	} else if found, ok := schemaOf(env).Published().SequenceWith(catalog.SequenceID(entry.Table)); ok {
+		name = label(env, found.FullName())
+		if !found.InColumn() {
+			entry.Table = found.Record.ID
+		}
 	}
 	if !entry.Granted {
 		since = datum.NewTimestamp(time.Unix(0, int64(entry.Began)))
