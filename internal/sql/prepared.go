@@ -44,6 +44,8 @@ type Statement struct {
 	named   time.Time // when it was prepared, if it has a name
 	fromSQL bool      // by PREPARE
 
+	origins []plan.Origin // of its plan, if that is evicted
+
 	evicted   bool  // only its text is kept
 	footprint int64 // the memory of its tree and plan, if it is prepared
 	charged   int   // bytes in the session's preparedMemory
@@ -55,7 +57,7 @@ func (s *Statement) Text() string { return s.query.text }
 // Origins returns those of the statement's Columns, or nil.
 func (s *Statement) Origins() []plan.Origin {
 	if s.plan == nil {
-		return nil
+		return s.origins
 	}
 	return s.plan.Origins
 }
@@ -67,6 +69,7 @@ func (s *Statement) Told() { s.told = true }
 // Each execution then finds them in the plan cache, or parses the text again.
 func (s *Statement) evict() {
 	if s.plan != nil && s.plan.Copy == nil {
+		s.origins = s.plan.Origins
 		s.query, s.plan, s.evicted = &query{text: s.query.text, declared: s.query.declared}, nil, true
 	}
 }
@@ -107,7 +110,8 @@ func (set *statementSet) charge(name string, statement *Statement) error {
 		statement.evict()
 	}
 	statement.charged = statementBytes + len(name) + len(statement.query.text) +
-		len(statement.Parameters)*int(unsafe.Sizeof(datum.Type{})) + len(statement.Columns)*int(unsafe.Sizeof(plan.Column{}))
+		len(statement.Parameters)*int(unsafe.Sizeof(datum.Type{})) + len(statement.Columns)*int(unsafe.Sizeof(plan.Column{})) +
+		len(statement.origins)*int(unsafe.Sizeof(plan.Origin{}))
 	if !statement.evicted {
 		statement.charged += int(statement.footprint)
 	}

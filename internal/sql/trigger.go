@@ -77,7 +77,7 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 	}
 	defer f.session.enterDatabaseOf(schema, c.Table)()
 	defer f.session.enterRoutines(f.env)()
-	restore, err := f.takeRights(schema, trigger, c)
+	restore, err := f.enterAction(schema, trigger, c)
 	if err != nil {
 		return false, err
 	}
@@ -85,12 +85,20 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 	return plpgsql.Holds(routineHost{f.session}, trigger.When, rowArguments(c))
 }
 
-// takeRights has a foreign key's action run as the child's owner, as in PostgreSQL. AFTER triggers come when it has ended.
-func (f *firing) takeRights(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), _ error) {
-	if c.IsAction && trigger.Before {
-		return f.session.becomeOwner(schema, c.Table)
+// enterAction has a foreign key's action run as the child's owner and count as a trigger, as in PostgreSQL. AFTER triggers come when it has ended.
+func (f *firing) enterAction(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), _ error) {
+	if !c.IsAction || !trigger.Before {
+		return func() {}, nil
 	}
-	return func() {}, nil
+	restoreUser, err := f.session.becomeOwner(schema, c.Table)
+	if err != nil {
+		return nil, err
+	}
+	f.session.calls.triggers++
+	return func() {
+		f.session.calls.triggers--
+		restoreUser()
+	}, nil
 }
 
 func (f *firing) BeforeStatement(c table.Change) error {
@@ -168,7 +176,7 @@ func rowArguments(c table.Change) []plpgsql.Argument {
 		if column.Hidden {
 			continue
 		}
-		t.Fields = append(t.Fields, expr.Field{Name: column.Name, Type: column.Type})
+		t.Fields = append(t.Fields, expr.Field{Name: column.Name, Type: column.Type, Collation: column.Collation})
 		for i, whole := range [2][]datum.Datum{c.New, c.Old} {
 			if whole != nil {
 				rows[i] = append(rows[i], whole[slot])
@@ -193,7 +201,7 @@ func (f *firing) fire(trigger *catalog.Trigger, c table.Change, returned func([]
 	if err != nil {
 		return err
 	}
-	restore, err := f.takeRights(schema, trigger, c)
+	restore, err := f.enterAction(schema, trigger, c)
 	if err != nil {
 		return err
 	}

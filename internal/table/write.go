@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 )
@@ -117,42 +119,59 @@ func (s *Statement) finishUpdates(ctx context.Context) error {
 	return nil
 }
 
-// movedKeys finds the first few of a statement's moved rows by their new keys.
+// movedKeys finds the first few of a statement's moved rows by their new keys in unique indexes.
 type movedKeys struct {
-	listed    int
-	positions map[movedKey]int
+	listed    map[base.IndexID]int
+	positions map[keyName]int
 }
 
-type movedKey struct {
-	table *writeset.Table
-	key   string
-}
-
-// PlaceMovedRow follows a Conflict that has met no row. If the statement is moving one to the
-// primary key of the values, that takes its place now, and the caller must look for a conflict again.
-func (s *Statement) PlaceMovedRow(table *catalog.Table, values []datum.Datum) (placed bool, _ error) {
-	if len(s.moved) == 0 {
-		return false, nil
-	}
-	if s.movedKeys == nil {
-		s.movedKeys = &movedKeys{positions: map[movedKey]int{}}
-	}
-	b, keys, format := &s.txn.buffer, s.movedKeys, s.txn.db.compile(table)
-	for ; keys.listed < len(s.moved); keys.listed++ {
-		m := s.moved[keys.listed]
-		keys.positions[movedKey{m.table, string(m.key)}] = keys.listed
-		if err := b.Charge(len(m.key) + moveOverhead); err != nil {
+// PlaceMovedRow follows a Conflict that has met no row. If the statement is moving one that has a key
+// of the values in an arbiter, that takes its place now, and the caller must look for a conflict again.
+func (s *Statement) PlaceMovedRow(table *catalog.Table, arbiters []*catalog.Index, values []datum.Datum) (placed bool, _ error) {
+	for i := 0; i < len(arbiters) && len(s.moved) > 0; i++ {
+		format := s.txn.db.compile(table)
+		index := format.Index(arbiters[i].ID)
+		if err := s.listMovedKeys(format, index); err != nil {
 			return false, err
 		}
+		key, ok, err := s.uniqueKeyOf(format, index, values)
+		if err != nil {
+			return false, err
+		} else if !ok {
+			continue
+		}
+		if at, found := s.movedKeys.positions[key.name()]; found && s.moved[at].row != nil {
+			m := s.moved[at]
+			s.moved[at].row = nil
+			return true, s.txn.buffer.Move(m.table, m.key, m.row, m.deletion)
+		}
 	}
-	key, _, err := format.Primary.AppendKey(s.env(), nil, values)
-	at, found := keys.positions[movedKey{b.Find(format), string(key)}]
-	if !found || err != nil || s.moved[at].row == nil {
-		return false, err
+	return false, nil
+}
+
+func (s *Statement) listMovedKeys(format *codec.Table, index *codec.Index) error {
+	if s.movedKeys == nil {
+		s.movedKeys = &movedKeys{map[base.IndexID]int{}, map[keyName]int{}}
 	}
-	m := s.moved[at]
-	s.moved[at].row = nil
-	return true, b.Move(m.table, m.key, m.row, m.deletion)
+	b, keys, values := &s.txn.buffer, s.movedKeys, make([]datum.Datum, len(format.Columns))
+	for ; keys.listed[index.ID] < len(s.moved); keys.listed[index.ID]++ {
+		m := s.moved[keys.listed[index.ID]]
+		if m.row == nil || m.table != b.Find(format) {
+			continue
+		}
+		if err := s.txn.db.decodeFilled(s.env(), format, m.row, values); err != nil {
+			return err
+		}
+		key, ok, err := s.uniqueKeyOf(format, index, values)
+		if ok {
+			keys.positions[key.name()] = keys.listed[index.ID]
+			err = b.Charge(len(key.lock.Bytes) + moveOverhead)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Statement) replace(t *writeset.Table, old Ref, row []byte) (bool, error) {

@@ -13,13 +13,14 @@ func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1).Connect()
 	conn.Do(`CREATE TABLE events (kind text, ref text); INSERT INTO events VALUES ('user', '1'), ('page', '/p'); SET my.kind = 'user';
-		CREATE TABLE words (word text COLLATE "C", lowered text, argument text);
+		CREATE TABLE words (word text COLLATE "C", argument text);
 		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS
-			$$BEGIN new.lowered = lower(new.word); new.argument = (coalesce(TG_ARGV, '{}'))[1]; RETURN new; END$$;
+			$$BEGIN new.argument = (coalesce(TG_ARGV, '{}'))[1]; RETURN new; END$$;
 		CREATE TRIGGER g BEFORE INSERT ON words FOR EACH ROW EXECUTE FUNCTION fill(x, y);
 		INSERT INTO words VALUES ('É');
-		CREATE FUNCTION labelled() RETURNS int LANGUAGE plpgsql AS
-			'<<o>> DECLARE x int = 1; BEGIN DECLARE x int; BEGIN FOREACH o.x IN ARRAY ARRAY[9] LOOP END LOOP; END; RETURN x; END';
+		CREATE FUNCTION small(word text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN lower(word); END';
+		CREATE TABLE times (at timestamptz PRIMARY KEY); INSERT INTO times VALUES (now());
+		CREATE TABLE r (b text, c text); CREATE FUNCTION make() RETURNS r RETURN ROW('b', 'c')::r; ALTER TABLE r DROP b, ADD d text;
 		CREATE TABLE marks (n int);
 		CREATE FUNCTION mark() RETURNS int LANGUAGE sql AS 'INSERT INTO marks VALUES (0) RETURNING n';
 		CREATE FUNCTION marked() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM marks';
@@ -29,9 +30,10 @@ func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
 		{"SELECT masklen(cidr '224')", "4"},
 		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, ref::int AS id FROM events) e", "1 1"},
 		{"SELECT count(*) FROM events WHERE ref::int > 0 AND kind = current_setting('my.kind')", "1"},
-		{"SELECT lowered FROM words", "É"},
+		{"SELECT small(word) FROM words", "É"},
+		{"SELECT count(*) FROM times WHERE at < date '300000-01-01'", "1"},
+		{"SELECT c FROM make()", "c"},
 		{"SELECT argument FROM words", "y"},
-		{"SELECT labelled()", "9"},
 		{"SELECT both_at_once()", "0"},
 	} {
 		rows, bug := conn.TryRows(c.query)

@@ -129,7 +129,10 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 	for _, t := range b.Overloads(n) {
 		f, c := b.match(n, t)
 		isTwin := func(other *expr.Func) bool { return slices.Contains(others, other) && slices.Equal(other.Args, f.Args) }
-		if f != nil && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
+		hides := func(earlier *expr.Func) bool { // on search_path
+			return candidates[earlier].object != nil && candidates[earlier].object.Namespace != t.Namespace && slices.Equal(earlier.Args, f.Args)
+		}
+		if f != nil && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
 			signatures, candidates[f] = append(slices.DeleteFunc(signatures, isTwin), f), c
 		}
 	}

@@ -73,6 +73,7 @@ func (v *Variables) AppendKey(key []byte) []byte {
 func appendField(key []byte, f expr.Field) []byte {
 	key = binary.AppendUvarint(append(append(key, f.Name...), 0), uint64(f.Type.OID()))
 	key = binary.AppendUvarint(binary.AppendVarint(key, int64(f.Type.Mod)), uint64(len(f.Fields)))
+	key = append(append(key, f.Collation...), 0)
 	for _, field := range f.Fields {
 		key = appendField(key, field)
 	}
@@ -113,7 +114,14 @@ func (b *Binder) fieldsAt(p place) (columns []Column) {
 }
 
 func (b *Binder) fieldAt(p place, i int) *expr.Expr {
-	return b.withFields(b.typedParam(p.param+1+i), p.Fields[i].Fields)
+	e := b.withFields(b.typedParam(p.param+1+i), p.Fields[i].Fields)
+	if name := p.Fields[i].Collation; name != "" {
+		if b.collated == nil {
+			b.collated = map[*expr.Expr]string{}
+		}
+		b.collated[e] = name
+	}
+	return e
 }
 
 func (b *Binder) variable(p place) (*expr.Expr, error) {

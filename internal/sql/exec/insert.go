@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/value/datum"
@@ -112,12 +111,10 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	case err != nil:
 		return nil, err
 	case old == nil:
-		if slices.ContainsFunc(conflict.Arbiters, func(index *catalog.Index) bool { return index.Primary }) {
-			if placed, err := in.x.Statement.PlaceMovedRow(t, row); err != nil {
-				return nil, err
-			} else if placed {
-				return in.write(row)
-			}
+		if placed, err := in.x.Statement.PlaceMovedRow(t, conflict.Arbiters, row); err != nil {
+			return nil, err
+		} else if placed {
+			return in.write(row)
 		}
 		return row, in.add(row)
 	case len(conflict.Set) == 0:

@@ -36,6 +36,7 @@ type Program struct {
 	// These serve only the parsing.
 	datums   []wrapped[target]
 	sections [][]declaration
+	shadows  shadows
 }
 
 // A Query is an SQL statement of a program. An expression is one that selects it.
@@ -179,6 +180,8 @@ type statement struct {
 type target struct {
 	Refname, Fieldname string
 	Recparentno        int
+	Dno, Lineno        int
+	label              string // of the block that declares it
 	Fields             []struct {
 		Name  string
 		Varno int
@@ -221,9 +224,9 @@ func Parse(r *catalog.Routine, meter *expr.Meter) (*Program, error) {
 		return nil, parseError(err.Error())
 	}
 	_, function := functions[0].open()
-	p.datums = function.Datums
+	p.datums, p.shadows = function.Datums, newShadows(r.Name, function.Datums)
 	p.body, err = p.finishAll(0, []wrapped[statement]{function.Action})
-	p.datums, p.sections = nil, nil
+	p.datums, p.sections, p.shadows = nil, nil, shadows{}
 	return p, err
 }
 
@@ -321,6 +324,12 @@ func (p *Program) finish(s *statement, depth int) (err error) {
 		s.Handlers = section.Handlers
 	}
 	p.restoreDeclarations(s)
+	for _, d := range s.declarations {
+		defer p.shadows.declare(s.Label, d.name)()
+	}
+	if _, counter := s.Var.open(); s.kind == "fori" || s.kind == "forc" {
+		defer p.shadows.declare(s.Label, counter.Refname)()
+	}
 	if s.body, err = p.finishAll(depth, s.Body, s.Stmts, s.Action, s.Then); err != nil {
 		return err
 	}
@@ -372,7 +381,8 @@ func (p *Program) finishByKind(s *statement) error {
 			return pgerr.Unsupported("FOREACH ... SLICE")
 		}
 	case "open", "fetch", "close", "forc":
-		s.cursor = p.namesOf(p.datums[s.Curvar])[0][0]
+		_, cursor := p.datums[s.Curvar].open()
+		s.cursor = cursor.Refname
 	case "return_next":
 		if s.Expr == nil || !strings.HasPrefix(s.Expr.Text, nextMark) {
 			return pgerr.New(pgerr.SyntaxError, "syntax error in RETURN NEXT")
@@ -400,8 +410,11 @@ func (p *Program) finishByKind(s *statement) error {
 
 func (p *Program) namesOf(node wrapped[target]) (names [][]string) {
 	switch kind, t := node.open(); kind {
-	case "var", "rec":
-		return [][]string{{t.Refname}}
+	case "var":
+		return [][]string{p.shadows.nameOf(t)}
+	case "rec": // a statement has a copy
+		_, t = p.datums[t.Dno].open()
+		return [][]string{p.shadows.nameOf(t)}
 	case "recfield":
 		return [][]string{append(p.namesOf(p.datums[t.Recparentno])[0], t.Fieldname)}
 	case "row":

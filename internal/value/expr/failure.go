@@ -125,15 +125,32 @@ func isComparison(e *Expr) bool {
 	return e.Op.IsComparison() || e.Op == Distinct || e.Op == Any || e.Op == All
 }
 
-// foldFarDate is given the failure of folding e's operands. It computes a comparison of such a date with another constant.
-func (e *Expr) foldFarDate(env *Env, failure error) (*Expr, error) {
+// againstInfinity has, for each comparison of a timestamp with a far date, the one with infinity that gives the same.
+var againstInfinity = [...]Op{Equal: Greater, NotEqual: LessEqual, Less: Less, LessEqual: Less, Greater: GreaterEqual, GreaterEqual: GreaterEqual}
+
+// foldFarDate is given the failure of folding e's operands. It folds a comparison with such a date.
+func (f folder) foldFarDate(e *Expr, failure error) (*Expr, error) {
+	if !e.Op.IsComparison() {
+		return nil, failure
+	}
 	varies := func(arg *Expr) bool { return arg.Op != Const && (arg.Op != Cast || arg.Args[0].Op != Const) }
-	if !e.Op.IsComparison() || slices.ContainsFunc(e.Args, varies) {
-		return nil, failure
+	if !slices.ContainsFunc(e.Args, varies) {
+		d, err := e.eval(f.env, nil)
+		if err != nil {
+			return nil, failure
+		}
+		return NewConst(d, e.Type), nil
 	}
-	d, err := e.eval(env, nil)
-	if err != nil {
-		return nil, failure
+	for i, op := range [2]Op{e.Op.Flip(), e.Op} {
+		date := e.Args[i]
+		if isBound := date.Op == Cast && date.Args[0].Op == Param && !f.planning && date.Args[0].Index < len(f.env.Params); varies(date) && !isBound {
+			continue
+		}
+		if _, err := date.eval(f.env, nil); err == nil {
+			continue
+		} else if _, err := date.asFarDate(f.env, nil, err); err == nil {
+			return f.fold(NewCompare(againstInfinity[op], e.Args[1-i], NewConst(datum.NewInt(math.MaxInt64), date.Type)))
+		}
 	}
-	return NewConst(d, e.Type), nil
+	return nil, failure
 }

@@ -80,7 +80,7 @@ func (f folder) fold(e *Expr) (*Expr, error) {
 	whole := e
 	e, err := e.mapArgs(f.fold)
 	if err != nil {
-		return whole.foldFarDate(f.env, err)
+		return f.foldFarDate(whole, err)
 	}
 	volatility := e.ownVolatility()
 	switch {

@@ -29,6 +29,8 @@ type Field struct {
 	Type datum.Type
 	// Fields is set if the value is itself a row. Its Type is then text.
 	Fields []Field
+	// Collation is that of its column, in a trigger's rows.
+	Collation string
 }
 
 // Each runs a call.
