@@ -33,6 +33,9 @@ type CopyReader interface {
 // A CopyWriter prints the data of a COPY TO.
 type CopyWriter interface {
 	Row(row []datum.Datum) error
+	// IsLong reports whether a row is one for LongRow, which never holds the whole text of an array.
+	IsLong(row []datum.Datum) bool
+	LongRow(ctx context.Context, row []datum.Datum) error
 	Close() error // ends the data; it is not called after an error
 }
 
@@ -47,6 +50,9 @@ func (s *Session) restrictCopy(q *query, at *table.Statement) error {
 	}
 	return nil
 }
+
+// AllowsWideRows implements writeset.RestoringSession.
+func (v *variables) AllowsWideRows() bool { return v.settings.WideRows }
 
 // rowsPerYield is about a hundred microseconds of a COPY's work.
 const rowsPerYield = 64
@@ -72,7 +78,12 @@ func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
 		if row == nil {
 			return tagOf(p.target.plan.Plan, count), writer.Close()
 		}
-		err = p.run.Deliver(row[:len(c.Columns)], writer.Row)
+		row = row[:len(c.Columns)]
+		if writer.IsLong(row) {
+			err = writer.LongRow(ctx, row)
+		} else {
+			err = p.run.Deliver(row, writer.Row)
+		}
 	}
 	return Tag{}, err
 }
@@ -153,8 +164,10 @@ func (l *copyLoader) mayHaveBeenConverted() bool {
 		return false
 	case !sameColumns(l.committed.Copy.Columns, now.Copy.Columns): // the table remembers only its last rewrite
 		return true
-	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot:
+	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot && is.Rewritten.From != 0:
 		return false
+	case is.Rewritten.From != was.Primary().ID: // another came before it, or it has not kept its conversions
+		return true
 	}
 	return slices.ContainsFunc(is.Rewritten.Conversions, func(c catalog.Conversion) bool {
 		return slices.ContainsFunc(now.Copy.Columns, func(sent plan.Column) bool { return sent.Name == is.Columns[c.Slot].Name })

@@ -86,13 +86,15 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 }
 
 // enterAction has a foreign key's action run as the child's owner and count as a trigger, as in PostgreSQL. AFTER triggers come when it has ended.
-func (f *firing) enterAction(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), _ error) {
+func (f *firing) enterAction(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), err error) {
 	if !c.IsAction || !trigger.Before {
 		return func() {}, nil
 	}
-	restoreUser, err := f.session.becomeOwner(schema, c.Table)
-	if err != nil {
-		return nil, err
+	restoreUser := func() {}
+	if schema.OwnerOf(c.Table).ID == c.Table.Owner { // a dropped user's code must not run as the administrator
+		if restoreUser, err = f.session.becomeOwner(schema, c.Table); err != nil {
+			return nil, err
+		}
 	}
 	f.session.calls.triggers++
 	return func() {

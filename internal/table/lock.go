@@ -2,11 +2,13 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
@@ -28,6 +30,8 @@ type Locking struct {
 	Residual Predicate
 	// SkipsWritten passes over the rows that another part of the statement has written, as PostgreSQL does.
 	SkipsWritten bool
+	// ReadsAll says that the caller reads every column that it can name, so that it may be copying the row.
+	ReadsAll bool
 }
 
 // usesNewest reports whether rows are locked, in a mode that has no use for any but their newest versions.
@@ -147,8 +151,19 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 		if ok, err := l.stillChosen(newest); !ok || err != nil {
 			return txn.Entry{}, err
 		}
+		if err := l.checkKnowsAll(newest); err != nil {
+			return txn.Entry{}, err
+		}
 	}
-	return newest, l.txn.buffer.AddLockedRead(l.table, newest, l.how.Mode)
+	return newest, l.addLockedRead(l.table, newest, l.how.Mode)
+}
+
+// checkKnowsAll fails a statement that may be moving a row elsewhere, if the row has got a value in a column that is newer than the statement.
+func (l locker) checkKnowsAll(newest txn.Entry) error {
+	if l.how.Mode == txn.ForUpdate && (l.how.ReadsAll || l.Fires(l.table.Table)) && codec.RemainderOf(newest.Value, 0, 0).Columns > len(l.table.Columns) {
+		return pgerr.New(pgerr.SerializationFailure, "a column was added to relation %q while the statement was running", l.table.Name)
+	}
+	return nil
 }
 
 // isOverwritten reports whether the transaction has written a row in a later statement, as it can
@@ -325,6 +340,10 @@ func (s *Statement) ConfirmLocks(ctx context.Context) error {
 	commitsFirst := s.txn.autocommit && s.txn.buffer.Len() > 0
 	if commitsFirst || s.txn.isolation != txn.ReadCommitted {
 		s.grants.passedSnapshot = false
+	} else if s.returnsRows {
+		if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
+			return err
+		}
 	}
 	return s.confirmGrants(ctx)
 }
@@ -334,6 +353,9 @@ func (s *Statement) confirmGrants(ctx context.Context) error {
 	s.grants.list, s.grants.passedSnapshot = nil, false
 	if !passed || s.grants.requests < 2 {
 		return nil
+	}
+	if err := s.checkNotRewritten(ctx, grants); err != nil {
+		return err
 	}
 	for chunk := range slices.Chunk(grants, maxConfirmedLocks) {
 		locks := make([]txn.Lock, len(chunk))
@@ -348,6 +370,28 @@ func (s *Statement) confirmGrants(ctx context.Context) error {
 			if stillFree := locks[i].Prefix && absent(locked[i].Entry); locked[i].Changed > chunk[i].changed && !stillFree {
 				return errConcurrentUpdate
 			}
+		}
+	}
+	return nil
+}
+
+// checkNotRewritten fails if one of the grants may be from a primary index that no longer gets writes. What looked like a row's newest version there may not be.
+func (s *Statement) checkNotRewritten(ctx context.Context, grants []grant) error {
+	schema, asked := s.txn.db.leases.Latest(), false
+	for i := 0; i < len(grants) && schema.Version != s.schema.Version; i++ {
+		table, index := s.schema.Published().IndexByID(grants[i].Index)
+		if table == nil || index != table.Primary() {
+			continue
+		}
+		if schema.Offline(table) && !asked { // other nodes may have the next version
+			newest, err := s.txn.db.leases.Newest(ctx)
+			if err != nil {
+				return cmp.Or(context.Cause(ctx), errCannotFollow(table))
+			}
+			schema, asked = newest, true
+		}
+		if still, _ := schema.IndexByID(index.ID); still == nil {
+			return errCannotFollow(table)
 		}
 	}
 	return nil
