@@ -16,9 +16,15 @@ A block that has lost such a lock cannot follow a rewrite, since the traces stay
 **A mistake of ours.** The guard failed in four runs of nine. We first blamed a rival that kept its value, which was a gap too. But the check of a given-up unique value latched only its own hash, and so did not wait for a deletion that was yet to be stored.
 The independent check's script then showed the same for the mark of a commit on several shards: `TestABlockFindsTheMarkOfARivalThatHasJustCommitted`.
 
+**Two regressions** were found by a check of the fix. Every key of a rebuilt index was in doubt, so a block failed for taking a value that another had freed before. The gateway now lists the keys that it took before it knew of the index: `TestABlockMayTakeAValueThatWasFreedAfterItsIndexChanged`.
+And a replica's record had 64 slots, so deletions in other tables failed a load. It is now exact: `TestADeletionInAnotherIndexPutsNoLoadInDoubt`.
+
+**Still open.** That record does not outlast a restart. And a rival's trace is missed after a second rebuild, or if the block truncates the rewritten table: `TestKnownBugARivalBetweenTwoRewritesIsForgotten`.
+A block would have to lock and check its keys each time that it follows. That was not tried.
+
 **Rejected.** A leader's history of grants overflows in a load, and lacks lone inserts. A tombstone in the index itself would fail serializable readers, and reach the feed and the builds.
 A mark that begins with its hash, as the others do, cannot be found by a leader. So a split copies these to every child.
 
 **Tests.** `TestABlockCannotKeepAKeyThatARivalHadMeanwhile`. `TestEachKindOfLockHoldsOrFailsItsTransaction` holds seventeen kinds of lock across a failover, a split, a `REINDEX`, a replaced index and a rewrite.
 
-**The cost.** A block that gives a key up writes a mark. One that has inserted can get 40001 without a rival, if it commits more than the retention after a rewrite, or has lost its locks and is older than the retention, and others delete from its table. `PrepareRequest` has two more fields in format 6.
+**The cost.** A block that gives a key up writes a mark. One that has inserted can get 40001 without a rival, if it commits more than the retention after a rewrite, or has lost its locks and is older than the retention, and others delete from its table or the new leader has restarted. `PrepareRequest` has two more fields in format 6.

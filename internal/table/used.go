@@ -18,6 +18,7 @@ type usedDefinitions struct {
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
+	laterWrites       []laterWrite     // see first_write.go
 	lockedUnder       []sharedName     // see names.go
 	meanings          meanings         // see meaning.go
 	firstWrites       []firstWrite     // see first_write.go
@@ -72,6 +73,8 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	t, u := s.txn.buffer.Open(format), &s.txn.used
 	if t.Rows() == 0 {
 		u.noteFirstWrite(t, s.schema.Published(), s.snapshot)
+	} else if !s.txn.autocommit {
+		u.noteLaterWrite(t, s.schema.Published().TableByID(t.ID), s.txn.buffer.Len())
 	}
 	if t.Table != format && t.GainsTriggers(format.Table) && !s.schema.Drafts(t.ID) && !slices.Contains(u.lackedTriggers, format.Table) {
 		u.lackedTriggers = append(u.lackedTriggers, format.Table)

@@ -202,6 +202,17 @@ func TestABlockFindsTheMarkOfARivalThatHasJustCommitted(t *testing.T) {
 	holder.Fails(pgerr.SerializationFailure, "commit")
 }
 
+func TestABlockFindsARivalInAnIndexWithReorderedColumns(t *testing.T) {
+	t.Parallel()
+	_, node, conn := startWithGateway(t, 1)
+	holder := node.Connect()
+	conn.Do("create table t (u int, v int); create unique index i on t (u, v); insert into t values (0, 0)")
+	holder.Do("begin; insert into t values (7, 0)")
+	conn.Do("create unique index on t (v, u); drop index i")
+	conn.Do("insert into t values (7, 0); delete from t where u = 7")
+	holder.Fails(pgerr.SerializationFailure, "commit")
+}
+
 func TestARowLockDoesNotOutliveItsTable(t *testing.T) {
 	t.Parallel()
 	_, node, conn := startWithGateway(t, 1)
@@ -285,4 +296,43 @@ func TestKnownBugNowaitWaitsForACommitInDoubt(t *testing.T) {
 	between.Release()
 	<-done
 	knownbug.Expect(t, bug)
+}
+
+// The rival's mark is in the index between the two. See journal 2701.
+func TestKnownBugARivalBetweenTwoRewritesIsForgotten(t *testing.T) {
+	t.Parallel()
+	_, node, conn := startWithGateway(t, 1)
+	holder := node.Connect()
+	conn.Do("create table t (id int primary key, pad int); insert into t values (0)")
+	holder.Do("begin; insert into t values (7)")
+	conn.Do("alter table t alter pad type numeric")
+	conn.Do("insert into t values (7); delete from t where id = 7")
+	holder.Do("table t")
+	conn.Do("alter table t alter pad type text")
+	var bug error
+	if holder.Try("commit") == nil {
+		bug = errors.New("two blocks had one key at once, and both committed")
+	}
+	knownbug.Expect(t, bug)
+}
+
+// The block has had that value only under a lock in the present index.
+func TestABlockMayTakeAValueThatWasFreedAfterItsIndexChanged(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4}).Node(1)
+	block, conn := node.Connect(), node.Connect()
+	for _, change := range []string{"reindex index i", "create unique index j on t (u); drop index i", "alter table t alter u type numeric"} {
+		conn.Do("drop table if exists t; create table t (id int primary key, u int); insert into t values (1, 1), (2, 2)")
+		if strings.HasPrefix(change, "reindex") {
+			conn.Do("create unique index i on t (u) with (route_by = 'range(u, 10)')")
+		} else {
+			conn.Do("create unique index i on t (u)")
+		}
+		block.Do("begin; insert into t values (7, 7)")
+		conn.Do(change)
+		conn.Do("insert into t values (3, 3); delete from t where id in (2, 3)")
+		if err := block.Try("insert into t values (2, 2), (3, 3); commit"); err != nil {
+			t.Errorf("after %q: %v", change, err)
+		}
+	}
 }

@@ -55,7 +55,7 @@ func (w *writer) enqueue(record *changes, write *shardapi.Write, at base.Timesta
 	if steps := len(write.Value) / store.StepBytes; steps > 0 {
 		w.wide.add(write.Index, steps)
 	}
-	w.frees |= freesIn(write)
+	w.noteFreed(write)
 	s := &w.pinState
 	switch hides, listsAll := leavesGarbage(write), s.split.underWay() || at <= s.feed.ListUntil; {
 	case hides && (s.pins > 0 || listsAll):

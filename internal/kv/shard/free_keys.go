@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -21,10 +20,13 @@ import (
 func (l *leader) confirmFreeKeysUnlocking(ctx context.Context, in *intent, tenure shardapi.Tenure) error {
 	var doubted []shardapi.KeyIndex
 	for _, index := range in.keyIndexes {
+		if len(index.Unlocked) > 0 {
+			doubted = append(doubted, index)
+		}
+		index.Rewritten, index.Rerouted, index.Unlocked = false, false, nil // its other keys were locked here
 		switch {
 		case index.Since == 0:
 			continue
-		case index.IsUnlocked():
 		case tenure.Term == 0 || l.holds(in.Txn, tenure):
 			continue
 		case l.heldUntilThisTerm(in.Txn, tenure):
@@ -58,8 +60,11 @@ type freedTimes struct {
 	mu sync.Mutex
 	// unseen is the end of the read lease when the replica began to see every commit. It has seen all that followed a later lock.
 	unseen base.Timestamp
-	last   [64]base.Timestamp // by the bits of an indexSet
+	last   map[base.IndexID]base.Timestamp
 }
+
+// maxFreedIndexes bounds a freedTimes, which does not learn that an index has been dropped.
+const maxFreedIndexes = 4096
 
 // begin follows each batch of commands. A child has not seen the commits that it was filled with.
 func (f *freedTimes) begin(before, after *state) {
@@ -70,12 +75,17 @@ func (f *freedTimes) begin(before, after *state) {
 	}
 }
 
-func (f *freedTimes) note(indexes indexSet, at base.Timestamp) {
-	for ; indexes != 0; indexes &= indexes - 1 {
-		f.mu.Lock()
-		last := &f.last[bits.TrailingZeros64(indexes)]
-		*last = max(*last, at)
-		f.mu.Unlock()
+func (f *freedTimes) note(indexes []base.IndexID, at base.Timestamp) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, id := range indexes {
+		if f.last == nil || len(f.last) >= maxFreedIndexes {
+			for _, forgotten := range f.last {
+				f.unseen = max(f.unseen, forgotten)
+			}
+			f.last = map[base.IndexID]base.Timestamp{}
+		}
+		f.last[id] = max(f.last[id], at)
 	}
 }
 
@@ -83,21 +93,18 @@ func (f *freedTimes) note(indexes indexSet, at base.Timestamp) {
 func (f *freedTimes) noneSince(index shardapi.KeyIndex) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	last := func(id base.IndexID) base.Timestamp { return f.last[bits.TrailingZeros64(setOf(id))] }
-	return f.unseen != 0 && max(f.unseen, last(index.ID), last(cmp.Or(index.LockedAs, index.ID))) < index.Since
+	return f.unseen != 0 && max(f.unseen, f.last[index.ID], f.last[index.LockedAs]) < index.Since
 }
 
-// freesIn returns the index in which a write gives a key up, if there is one.
-func freesIn(w *shardapi.Write) indexSet {
-	switch {
-	case w.Op != shardapi.Delete:
-		return 0
-	case w.Index != store.ReferenceIndex:
-		return setOf(w.Index)
-	case shardapi.IsGivenUpMark(w.Index, w.Bytes):
-		return setOf(shardapi.IndexOfGivenUp(w.Bytes))
+// noteFreed notes the index in which a write gives a key up, if there is one.
+func (w *writer) noteFreed(write *shardapi.Write) {
+	index := write.Index
+	if shardapi.IsGivenUpMark(index, write.Bytes) {
+		index = shardapi.IndexOfGivenUp(write.Bytes)
 	}
-	return 0
+	if write.Op == shardapi.Delete && !slices.Contains(w.frees, index) {
+		w.frees = append(w.frees, index)
+	}
 }
 
 func (m *machine) checkNoRival(writes shardapi.Writes, doubted []shardapi.KeyIndex) error {
@@ -108,16 +115,20 @@ func (m *machine) checkNoRival(writes shardapi.Writes, doubted []shardapi.KeyInd
 	defer reader.Close()
 	safePoint := m.current().SafePoint
 	for w := range writes.All() {
-		i := slices.IndexFunc(doubted, func(index shardapi.KeyIndex) bool { return index.ID == w.Index })
-		if takes := w.Expect == shardapi.Absent || w.IsUniquePut() && !w.Replaces; i < 0 || !takes {
+		if takes := w.Expect == shardapi.Absent || w.IsUniquePut() && !w.Replaces; !takes {
 			continue
 		}
-		had, err := lastHad(reader, &w, doubted[i].LockedAs)
-		if err != nil {
-			return err
-		}
-		if index := doubted[i]; had > index.Since || index.Since < safePoint && !index.Rerouted && !m.tallies.freed.noneSince(index) {
-			return &shardapi.Refusal{Reason: shardapi.LocksLost}
+		for _, index := range doubted {
+			if index.ID != w.Index || index.IsUnlocked() && !index.Lists(&w) {
+				continue
+			}
+			had, err := lastHad(reader, &w, index.LockedAs)
+			if err != nil {
+				return err
+			}
+			if had > index.Since || index.Since < safePoint && !index.Rerouted && !m.tallies.freed.noneSince(index) {
+				return &shardapi.Refusal{Reason: shardapi.LocksLost}
+			}
 		}
 	}
 	return nil

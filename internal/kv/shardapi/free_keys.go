@@ -2,7 +2,11 @@ package shardapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
@@ -18,10 +22,44 @@ type KeyIndex struct {
 	// These say that some were locked in another index, where that keeps nobody out any more. After a rewrite, the shard refuses
 	// what it cannot confirm. An index change must fail no write, so after one that has moved or replaced the index it refuses only for a rival that it finds.
 	Rewritten, Rerouted bool
+	Unlocked            []uint64 // the KeyDigest of each of those, in order
 }
 
 // IsUnlocked reports whether the index may lack some of the transaction's locks, though no leader has lost any.
 func (k KeyIndex) IsUnlocked() bool { return k.Rewritten || k.Rerouted }
+
+// KeyDigest stands for a key or a unique value.
+func KeyDigest(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// Lists reports whether a write's key or unique value is among the Unlocked.
+func (k KeyIndex) Lists(w *Write) bool {
+	if w.Index != k.ID {
+		return false
+	}
+	_, found := slices.BinarySearch(k.Unlocked, w.keyDigest())
+	return found
+}
+
+func (w *Write) keyDigest() uint64 { return KeyDigest(w.Bytes[:cmp.Or(w.UniqueLen, len(w.Bytes))]) }
+
+// KeyIndexesFor leaves out the Unlocked keys that some writes do not have.
+func KeyIndexesFor(indexes []KeyIndex, writes Writes) []KeyIndex {
+	for i, index := range indexes {
+		if len(index.Unlocked) == 0 {
+			continue
+		}
+		var kept []uint64
+		for w := range writes.All() {
+			if index.Lists(&w) {
+				kept = append(kept, w.keyDigest())
+			}
+		}
+		slices.Sort(kept)
+		indexes = slices.Clone(indexes)
+		indexes[i].Unlocked = kept
+	}
+	return indexes
+}
 
 // Wire implements wire.Message.
 func (k *KeyIndex) Wire(c *wire.Codec) {
@@ -29,6 +67,7 @@ func (k *KeyIndex) Wire(c *wire.Codec) {
 	wire.Uint(c, &k.LockedAs)
 	wire.Int(c, &k.Since)
 	c.Flags(&k.Rewritten, &k.Rerouted)
+	wire.Slice(c, &k.Unlocked, wire.Uint[uint64])
 }
 
 // A commit leaves a given-up mark for each key that its transaction has taken and no longer has. A leader must find the mark,

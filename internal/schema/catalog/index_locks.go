@@ -21,7 +21,8 @@ func (ix *Index) InheritLocks(old *Index, version wire.Version) {
 // StandsFor reports whether one of t's unique indexes is an earlier one, or may have taken its place: by REINDEX, or by being made before that was dropped.
 func (t *Table) StandsFor(ix, earlier *Index) bool {
 	still := t.Index(earlier.ID)
-	return ix.LockName() == earlier.LockName() || (still == nil || !still.State.Reads()) && ix.Keys[0].Expr.Equal(earlier.Keys[0].Expr)
+	return ix.LockName() == earlier.LockName() || (still == nil || !still.State.Reads()) &&
+		slices.ContainsFunc(ix.Keys, func(key Key) bool { return key.Expr.Equal(earlier.Keys[0].Expr) })
 }
 
 // RoutesLike reports whether two indexes on the same keys put each value on the same shard. Routing by range depends on the id.
