@@ -13,3 +13,6 @@ Subject: Bugs that independent checks found.
 **The test.** `TestStatusLeadsOutOfTheLossOfTwoNodesOfFive` removes both nodes anyway, and follows the advice until `status` exits with 0.
 
 **The cost.** None. The addresses are still needed: nothing rebuilds a shard from one copy on other nodes.
+
+A later soak failed twice in 50 runs, for the same kind of reason. If one lost node's replica is to move and the other's is not, the shard lists only one node that is down, and seemed to have a majority.
+So while a replica that is down cannot move, every node that is down and is listed by a shard without a leader is needed too.

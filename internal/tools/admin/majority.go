@@ -10,14 +10,16 @@ import (
 func (s *survey) needed() map[int64]bool {
 	live, needed := map[int64]bool{}, map[int64]bool{}
 	leaderless := slices.ContainsFunc(s.Shards, func(shard Shard) bool { return shard.Leader == 0 })
+	unlisted := false // a shard without a leader may have a further voter that is down
 	for _, node := range s.Nodes {
 		live[node.ID] = node.Live
 		// A shard no longer lists a replica that is to move away, though that votes until a leader has moved it.
 		needed[node.ID] = leaderless && !node.Live && node.Moving > 0
+		unlisted = unlisted || needed[node.ID]
 	}
 	for _, shard := range s.Shards {
 		down := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id int64) bool { return live[id] })
-		if 2*len(down) >= len(shard.Replicas) {
+		if 2*len(down) >= len(shard.Replicas) || unlisted && shard.Leader == 0 {
 			for _, id := range down {
 				needed[id] = true
 			}

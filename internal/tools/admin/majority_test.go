@@ -10,8 +10,12 @@ func TestANodeIsNeededUntilItsReplicaHasMoved(t *testing.T) {
 	if !s.needed()[4] {
 		t.Error("it is not needed, though its shard cannot move without a leader")
 	}
+	s.Nodes[2].Live = false
+	if !s.needed()[3] {
+		t.Error("the shard's other voter that is down is not needed")
+	}
 	s.Shards[0].Leader = 1
-	if s.needed()[4] {
+	if s.needed()[3] || s.needed()[4] {
 		t.Error("it is needed, though its shard has a leader")
 	}
 }
