@@ -28,5 +28,5 @@ Once the cluster answers, it loses the node again and removes it as before. It n
 
 **The independent verdict** did not accept our first account, that the test was wrong and the new one as strict. Its checks of safety are as strict, but it asks for less liveness, by exactly this case, which is a real breach of O3.
 In these two seeds the leaving nodes could have told the histories apart, so not to count them is a choice. And the product's own log was the only judge of whether a wait was due.
-It would accept the stand-in as a recorded cost, with an expected failure, if the operator judged by its own view. The operator now helps only if it last saw few other nodes, and the lost one active not long before.
-With eight nodes, and one drain allowed for, only the second condition can refuse.
+It would accept the stand-in as a recorded cost, with an expected failure, if the operator judged by its own view. A second verdict refused our first form of that: it allowed for a drain that nobody had asked for, and so never refused among eight nodes, and it passed with no view at all.
+The operator now keeps one view for the whole run. It helps only if it has lately seen the lost node active, and at most one other that stayed up, active and unasked to drain.

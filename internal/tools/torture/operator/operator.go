@@ -44,11 +44,12 @@ type Operator struct {
 	nemesis *nemesis.Nemesis
 	clients *client.Clients
 	removed map[int]bool // by its own operations
+	seen    sighting
 }
 
 // New returns an operator who has done nothing yet.
 func New(n *nemesis.Nemesis, clients *client.Clients) *Operator {
-	return &Operator{nemesis: n, clients: clients, removed: map[int]bool{}}
+	return &Operator{nemesis: n, clients: clients, removed: map[int]bool{}, seen: sighting{active: map[int]time.Time{}, unfit: map[int]time.Time{}}}
 }
 
 // A worker is one of the operator's goroutines. It begins no operation once working has ended,
@@ -108,6 +109,7 @@ func (s *worker) keepDraining() {
 		members = slices.DeleteFunc(members, func(m client.Member) bool { return m.State == removed })
 		if len(members) > 0 {
 			id := members[s.random.IntN(len(members))].ID
+			s.seen.noteDrain(id, time.Now())
 			_ = s.Call("drain_node", id)
 			nemesis.Sleep(s.working, s.upTo(longestDrain))
 			_ = s.Call("undrain_node", id)
@@ -119,7 +121,10 @@ func (s *worker) keepDraining() {
 func (s *worker) countChanges() {
 	before := map[int]client.Member{}
 	for nemesis.Sleep(s.working, pollGap) {
-		members, _ := s.Members()
+		members, err := s.Members()
+		if err == nil {
+			s.seen.note(members, time.Now())
+		}
 		for _, now := range members {
 			if was, known := before[now.ID]; known {
 				if now.State != was.State && now.State != active {
@@ -141,14 +146,12 @@ func (s *worker) upTo(d time.Duration) time.Duration { return time.Duration(s.ra
 // await polls a node's row of ledgerline.nodes until done returns true, and reports whether
 // that was before ctx ended. It returns the last row that it saw.
 func (s *worker) await(ctx context.Context, node *nemesis.Node, done func(client.Member) bool) (last client.Member, _ bool) {
-	var seen sighting
 	for {
 		members, err := s.Members()
-		if isLost := s.removed[node.ID]; err == nil {
-			seen.note(members, node.ID, time.Now())
-		} else if isLost && seen.explainsAWait() && s.coldStartAwaits(node) {
+		if err == nil {
+			s.seen.note(members, time.Now())
+		} else if s.removed[node.ID] && s.seen.explainsAWaitFor(node.ID) && s.coldStartAwaits(node) {
 			s.standIn(node)
-			seen = sighting{}
 		}
 		if i := slices.IndexFunc(members, func(m client.Member) bool { return m.ID == node.ID }); i >= 0 {
 			last = members[i]

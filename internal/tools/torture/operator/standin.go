@@ -5,34 +5,54 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"ledgerline/internal/tools/torture/client"
 	"ledgerline/internal/tools/torture/nemesis"
 )
 
-// A sighting is what the operator last saw of a cluster with a lost node. By that it judges whether a cold start may wait for the node.
+// A sighting is what the operator has seen of the nodes. By that it judges whether a cold start may wait for a lost one.
 type sighting struct {
-	others       int       // the active nodes beyond etcd's members
-	active, last time.Time // when the lost node was last seen to be active, and when at all
+	mutex   sync.Mutex
+	last    time.Time
+	members []client.Member   // as of then
+	active  map[int]time.Time // when each node was last seen to be so
+	unfit   map[int]time.Time // when it was last seen not to count as another node, or was asked to drain
 }
 
-func (s *sighting) note(members []client.Member, lost int, now time.Time) {
-	s.others, s.last = 0, now
+func (s *sighting) note(members []client.Member, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members, s.last = members, now
 	for _, m := range members {
-		if m.State == active && !m.Etcd {
-			s.others++
+		if m.State == active {
+			s.active[m.ID] = now
 		}
-		if m.ID == lost && (m.State == active || s.active.IsZero()) {
-			s.active = now
+		if m.State != active || m.Etcd || !m.Live { // one that is down may be declared dead at any moment
+			s.unfit[m.ID] = now
 		}
 	}
 }
 
-// explainsAWait reports whether the lost node may be one of only two others, on the members' disks.
-func (s *sighting) explainsAWait() bool {
-	const mayHaveLeftSince = 1 // by keepDraining
-	return s.others-mayHaveLeftSince <= 2 && s.last.Sub(s.active) < longestOutage
+func (s *sighting) noteDrain(id int, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unfit[id] = now
+}
+
+// explainsAWaitFor reports whether the members' disks may list the node, with at most one more beyond the members.
+func (s *sighting) explainsAWaitFor(lost int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRecent := func(at time.Time) bool { return !at.IsZero() && s.last.Sub(at) < longestOutage }
+	steady := 0
+	for _, m := range s.members {
+		if m.ID != lost && !isRecent(s.unfit[m.ID]) {
+			steady++
+		}
+	}
+	return isRecent(s.active[lost]) && steady < 2
 }
 
 // coldStartAwaits reports whether a member of etcd says that only this node holds up its cold start. That is
