@@ -230,14 +230,14 @@ func (r *run) startFounders(ctx context.Context, cluster *supervisor.Cluster, fo
 
 // injectFaults follows a schedule for the run's duration. A slow machine gets through few
 // faults in that time, so a saved plan goes on until it has reached a rare race, without which
-// it would prove too little.
+// it would prove too little. So does a run without hooks, which can count only a few of those.
 func (r *run) injectFaults(ctx context.Context, n *nemesis.Nemesis, schedule []nemesis.ScheduledFault, timeout time.Duration) {
 	faulty, heal := context.WithTimeout(ctx, r.Duration+timeout)
 	var injecting sync.WaitGroup
 	defer injecting.Wait()
 	defer heal()
 	injecting.Go(func() { n.Run(faulty, schedule) })
-	if nemesis.Sleep(faulty, r.Duration) && r.Plan != nil {
+	if nemesis.Sleep(faulty, r.Duration) && (r.Plan != nil || !n.HasHooks) {
 		nemesis.Await(faulty, func() bool { return len(r.monitor.races()) > 0 })
 	}
 }
