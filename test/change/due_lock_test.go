@@ -136,3 +136,17 @@ func TestKnownBugAWriteAfterABlocksFirstTruncateComesBeforeIt(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+func TestAChosenNameThatIsTakenMeanwhileAsksForARetry(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	block, other := n.Connect(), n.Connect()
+	for _, next := range []string{"TABLE t", "COMMIT"} {
+		block.Do("BEGIN; CREATE TABLE t (id int PRIMARY KEY)")
+		other.Do("CREATE TABLE u (id int CONSTRAINT t_pkey PRIMARY KEY)")
+		block.Fails(pgerr.SerializationFailure, next)
+		block.Do("ROLLBACK")
+		block.Do("CREATE TABLE t (id int PRIMARY KEY)")
+		block.Do("DROP TABLE t, u")
+	}
+}

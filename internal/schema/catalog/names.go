@@ -142,6 +142,17 @@ func (s *Schema) CheckFree(names ...Name) error {
 	return nil
 }
 
+// checkStillFree is CheckFree for the names of a draft, which were free when it took them. Those of a new
+// table's keys and sequences are as a rule chosen for it, so a retry would find others.
+func (s *Schema) checkStillFree(t *Table, isNew bool) error {
+	err := s.CheckFree(t.Names()...)
+	isGiven := func(ix *Index) bool { return !ix.Primary && !ix.Constraint && s.Has(t.Sibling(ix.Name)) }
+	if err != nil && isNew && !s.Has(t.FullName()) && !slices.ContainsFunc(t.Indexes, isGiven) {
+		return ErrConflict(t.Name)
+	}
+	return err
+}
+
 // BeingAltered returns the table that a name belongs to, if that has an Alteration.
 func (s *Schema) BeingAltered(name Name) *Table {
 	if s.Has(name) && s.byName[name].Alteration != nil {

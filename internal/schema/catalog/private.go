@@ -292,7 +292,7 @@ func (s *Schema) Rebase(published *Schema, job int64) (*Schema, error) {
 	}
 	for _, id := range ids {
 		if t := s.tables[id]; t != nil && s.Drafts(id) {
-			if err := next.CheckFree(t.Names()...); err != nil {
+			if err := next.checkStillFree(t, s.published.tables[id] == nil); err != nil {
 				return nil, err
 			}
 			next.put(t)
