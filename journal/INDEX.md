@@ -109,6 +109,7 @@ This page is generated. [README.md](README.md) says how.
 | [2535](2535-a-resumed-build-keeps-its-fence.md) | A resumed build replayed all the writes of its pause | current |
 | [2760](2760-a-list-of-duplicates-held-up-a-connection.md) | A list of duplicates held up a connection | current |
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
+| [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
 | [2764](2764-four-waits-that-stay.md) | Four known bugs of schema changes that stay | current. All are open. These are arguments, and no code was tried |
 
 ## Backfill: scanning, sorting and SST ingestion
@@ -525,6 +526,7 @@ This page is generated. [README.md](README.md) says how.
 | [2570](2570-one-budget-for-all-tests.md) | One budget for all tests | current |
 | [2581](2581-a-skip-of-time-ended-a-lease.md) | The checker overlooked a lease that a skip of time had ended | current |
 | [2582](2582-verdicts-on-changed-tests.md) | Verdicts on the tests that changed with these fixes | current |
+| [2813](2813-a-short-run-without-hooks-reached-no-race.md) | A short run without hooks reached no rare race | current |
 
 ## Benchmarks and runs on separate machines
 
@@ -713,7 +715,7 @@ This page is generated. [README.md](README.md) says how.
 | [1011](1011-a-build-waited-for-a-client-behind-a-split.md) | A build waited for a client, behind a split | current |
 | [1012](1012-two-old-disks-of-three.md) | Two old disks of three: no fix is possible, and their age does not matter | current. The bug is open (`TestKnownBugTwoOldDisksLoseAWriteThatNoNodeRemembers`) |
 | [1013](1013-attempts-on-disks-time-locks-and-backups.md) | Attempts on the fixes for disks, time, locks and backups | current |
-| [1030](1030-start-a-build-again.md) | A build starts again when a write has left out its entries | current. Part of the bug is open |
+| [1030](1030-start-a-build-again.md) | A build starts again when a write has left out its entries | current. Part of the bug is open. [Journal 2763](2763-start-again-as-often-as-it-must.md) lifts the limit on restarts |
 | [1031](1031-bound-the-wait-of-the-last-round.md) | A write waits for about a second at most in the last round | current. The shorter wait remains, and some wait must |
 | [1032](1032-ask-the-gateway-for-its-lease.md) | A leader asks a slow commit's gateway for its node's lease | current. [Journal 1320](1320-a-starting-node-has-no-lease.md) closes the last case below from format version 4 on |
 | [1033](1033-what-a-schema-change-waits-for.md) | A paused split gives way, and other waits that must stay | current |
@@ -1024,3 +1026,14 @@ This page is generated. [README.md](README.md) says how.
 | [2809](2809-a-time-an-hour-into-an-increment-was-refused.md) | A time over an hour into an increment was refused | current |
 | [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
 | [2811](2811-routines-ran-with-other-rights.md) | Routines ran with other rights than in PostgreSQL | current |
+| [2812](2812-a-chosen-name-was-taken-meanwhile.md) | A name that was chosen for a key was taken meanwhile | current |
+| [2830](2830-a-name-changed-its-meaning.md) | A name changed its meaning under a transaction | current |
+| [2831](2831-write-skew-across-a-swap.md) | Write skew across a swap of tables | current |
+| [2832](2832-an-open-insert-missed-a-volatile-default.md) | An open insert missed a volatile default | current |
+| [2833](2833-a-backfill-missed-an-open-insert.md) | A backfill after SET DEFAULT missed an open insert | current |
+| [2834](2834-own-rows-vanished.md) | A block did not see its rows in a retyped table | current |
+| [2850](2850-a-draw-beside-a-restart.md) | A draw beside a restart was given again | current |
+| [2851](2851-issuing-dropped-the-old-authority.md) | Issuing dropped the old authority too early | current |
+| [2852](2852-a-cut-increment-ended-before-it-began.md) | A cut increment ended before it began | current |
+| [2853](2853-an-arriving-replica-is-no-copy.md) | An arriving replica is no copy | current |
+| [2854](2854-more-small-differences.md) | More small differences from PostgreSQL | current |
