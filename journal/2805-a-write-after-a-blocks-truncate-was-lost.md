@@ -10,7 +10,9 @@ A block took its due locks only for work on rows that *follows* DDL. We had reas
 DDL that discards values now takes the due locks if the block has used such a table. A serializable block needs none, since its commit checks what it has read. During an upgrade there are no table locks, and the block goes on as in the last release.
 A second check found the same loss after a rename and after a cascade, and a needless 40001 in a block that had only read. So those count too, and the block must have run a write. To ask for written rows was wrong, as the test showed: the copy of an empty table has none.
 
+A third check kept the copy in the client, and wrote it after the `TRUNCATE`. So at `READ COMMITTED`, where the lock gives no 40001, a read is enough before `TRUNCATE` and `DROP TABLE`. The loss stays at `REPEATABLE READ` and for the other statements, where a lock would fail or hold up many blocks that copy nothing.
+
 The check's fourth case stays: a block truncates a table that it has not used, another inserts, and the block refills it. That insert comes before the block, which is a serial order, and `discardWithoutCopying` requires that it does not wait.
 The cost: such a block now waits for open writers, as in PostgreSQL. Their rows are then not in the copy, where they used to get 40001. `LOCK TABLE` before the copy avoids that.
 
-Test: the cases "a copy before" of `TestABlockHasTheLocksThatItsWorkReliesOn`.
+Test: the cases "a copy before" and "a read before" of `TestABlockHasTheLocksThatItsWorkReliesOn`.

@@ -13,4 +13,7 @@ We rejected a failure at every second use, which is simpler: a new query at `REA
 
 The cost: a swap fails users of the table's other columns too, and any other text counts as another query. A call that only reads now also fails across a new primary key or a block's rewrite, since the catalog does not say whether those kept the values.
 
+A second check read dollars through a view and wrote them by the table's name. Only tables had counted as read, and now views do.
+It also showed needless failures: when stacked views are made again, and when a rename rewrites a `regclass` in a view. Those stay, and now also meet a write that follows the read. To mend them we would have to hold an inner view's meaning by name. `TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt` has them.
+
 Tests: `TestATransactionCarriesNothingAcrossAChangeOfMeaning`, and the cases `rereads` of `TestACallNeverMixesTheTwoSidesOfAMigration`.

@@ -8,4 +8,6 @@ An independent check added a column with `DEFAULT gen_random_uuid()` beside an o
 The commit filled the row from the column's present default. It now gets 40001 if that is gone, or if `Column.LaterDefault` says that it is another. We did not keep the first default instead, since the sequences that it draws from may have been dropped.
 During an upgrade the field is not set, so only a dropped default is noticed.
 
+A second check changed the column's type after the drop, which clears `Filled`, and the NULL was back. A row that follows a conversion now looks at `LaterDefault` too.
+
 Test: `TestAnOpenInsertMissesNoDefault`.

@@ -7,10 +7,12 @@ Subject: Bugs that independent checks found.
 
 **Cause.** Sequences had no locks.
 
-**Fix.** A draw takes `ROW EXCLUSIVE` on its counter, in memory, and `ALTER SEQUENCE` in a block makes `SHARE ROW EXCLUSIVE` due. A block that replaces a counter takes its due locks at once. A draw that has waited goes on with the new counter.
+**Fix.** A draw takes `ROW EXCLUSIVE` on its counter, in memory, and `ALTER SEQUENCE` in a block makes `SHARE ROW EXCLUSIVE` due. A block that replaces a counter locks it at once, and takes all its due locks if one is on a table that draws from it. A draw that has waited goes on with the new counter.
 
-**Not chosen.** To lock only the counter would deadlock with an insert, which holds its table while it waits, once the block works on rows. To lock a serial's table in its place would make `nextval` wait for `LOCK TABLE`.
+**A second check** found three mistakes. A statement that had waited looked for `currval` under the old counter, so the value is now noted under both. `setval` did not wait, and was lost with the old counter. And our first fix always took all due locks, so an index on an unrelated table stopped its writers.
 
-**Cost.** Such a block holds up the users of its tables, though it has only DDL. A `RESTART` by itself, and `TRUNCATE ... RESTART IDENTITY`, still wait for nobody. Nothing is locked during an upgrade.
+**Not chosen.** Never to lock more than the counter would deadlock with an insert, which holds its table while it waits, once the block works on rows. To lock a serial's table in its place would make `nextval` wait for `LOCK TABLE`.
+
+**Cost.** A block that has altered a table which draws from the counter holds up the users of its tables, though it has only DDL. An insert that calls `nextval` itself can still meet that deadlock, and one of the two gets 40P01. A `RESTART` by itself, and `TRUNCATE ... RESTART IDENTITY`, still wait for nobody. Nothing is locked during an upgrade.
 
 Test: `TestADrawWaitsForABlockThatRestartsItsSequence`.

@@ -15,6 +15,8 @@ Independent checks found these.
 | A `timestamp` column compared with a date after 294276 got 22008 | It is folded into a comparison with infinity |
 | A large prepared statement was described without its tables | It keeps them when it drops its plan |
 
+A second check found that one field's collation then spread to whatever was computed from the whole of `NEW`, since a row is typed as text. The row now has none.
+
 Test: `TestCornersOfRoutinesAndWritesAnswerAsInPostgres`.
 
 `TestKnownBugSomeAnswersDifferFromPostgres` shows what is left. The cast of a far date to `timestamptz` is not folded while planning, and fails by itself. `ROW(...)::t` is stored as text, which cannot say which columns it meant.

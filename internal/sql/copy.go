@@ -152,14 +152,21 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	}
 }
 
-// mayHaveBeenConverted reports whether a rewrite may have changed the values that earlier batches have stored. The rest would lack that change.
+// mayHaveBeenConverted reports whether a rewrite or a swap may have changed the values that earlier batches have stored. The rest would lack that change.
 func (l *copyLoader) mayHaveBeenConverted() bool {
 	if l.committed == nil {
 		return false
 	}
 	now := l.portal.target.plan
 	was, is := l.committed.Uses[0].Table, now.Uses[0].Table
+	isSwapped := func(sent plan.Column) bool {
+		from, existed := was.Column(sent.Name)
+		to, _ := is.Column(sent.Name)
+		return existed && from != to
+	}
 	switch {
+	case was.ID != is.ID || slices.ContainsFunc(now.Copy.Columns, isSwapped):
+		return true
 	case was.Primary().ID == is.Primary().ID:
 		return false
 	case !sameColumns(l.committed.Copy.Columns, now.Copy.Columns): // the table remembers only its last rewrite

@@ -2,18 +2,21 @@ package sql
 
 import (
 	"context"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/tablelock"
+	"ledgerline/internal/value/expr"
 )
 
 // A sequence is locked like a table (lock_table.go), under the id of its counter, which no table has. A draw is a write.
 
 // lockCounters follows DDL in a block. ALTER SEQUENCE makes a lock due. A block that replaces a counter
-// takes its locks at once, since the new one would repeat the values that others drew until the commit.
+// locks it at once, since the new one would repeat the values that others drew until the commit. If a lock is due on a table that
+// draws from it, the block takes all its locks: an insert would hold that table while it waited, and deadlock with later work on rows.
 func (s *Session) lockCounters(ctx context.Context, tree *pg.Node) error {
 	if tree.GetAlterSeqStmt() == nil && tree.GetAlterTableStmt() == nil || s.engine.Plane.Version() < wire.V6 {
 		return nil
@@ -40,10 +43,29 @@ func (s *Session) lockCounters(ctx context.Context, tree *pg.Node) error {
 	if len(counters) == 0 || !replaces && !wasMixed {
 		return nil
 	}
+	due, published := locks.Due(), schema.Published()
+	if !wasMixed && !slices.ContainsFunc(due, func(l tablelock.Lock) bool { return drawsFrom(published, published.TableByID(l.Table), counters) }) {
+		return s.takeLocks(ctx, slices.DeleteFunc(due, func(l tablelock.Lock) bool { return !slices.Contains(counters, catalog.SequenceID(l.Table)) }))
+	}
 	if err := s.takeDueLocks(ctx); err != nil || wasMixed {
 		return err
 	}
 	return s.block.admitEarlierWrites(ctx)
+}
+
+// drawsFrom reports whether a default of a table, which may be nil, uses one of some counters.
+func drawsFrom(schema *catalog.Schema, t *catalog.Table, counters []catalog.SequenceID) bool {
+	isDraw := func(e *expr.Expr) bool {
+		name, draws := catalog.DrawsFrom(e)
+		if !draws {
+			return false
+		}
+		found, ok := schema.Sequence(name)
+		return ok && slices.Contains(counters, found.ID)
+	}
+	return t != nil && slices.ContainsFunc(t.Columns, func(c catalog.Column) bool {
+		return c.Sequence != nil && slices.Contains(counters, c.Sequence.ID) || c.Default != nil && c.Default.Contains(isDraw)
+	})
 }
 
 // lockToDraw returns the sequence to draw from. That is another if its counter has been replaced since the statement's schema.

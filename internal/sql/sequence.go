@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"context"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/system"
@@ -25,6 +27,7 @@ func (v *variables) NextValue(env *expr.Env, name string) (int64, error) {
 }
 
 func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool) (int64, error) {
+	asked := sequence.ID
 	schema, err := v.schemaOf(env)
 	if err == nil && visible {
 		sequence, err = v.lockToDraw(env.Context, schema, sequence)
@@ -49,6 +52,7 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 	sequences.Observe(leases.Latest())
 	value, err := sequences.Draw(env.Context, &v.drawn.Ahead, sequence)
 	if err == nil {
+		v.drawn.Note(asked, value) // for this statement, whose schema may lack the heir
 		v.drawn.Note(sequence.ID, value)
 	}
 	return value, err
@@ -57,6 +61,11 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 func (v *variables) LastValue(env *expr.Env, sequence *catalog.Sequence) (value int64, called bool, err error) {
 	v.giveBack()
 	return v.block.engine.Sequences.Last(env.Context, sequence)
+}
+
+// LockCounter implements system.Session.
+func (v *variables) LockCounter(ctx context.Context, sequence *catalog.Sequence) (*catalog.Sequence, error) {
+	return v.lockToDraw(ctx, v.Schema(), sequence)
 }
 
 // giveBack ends a statement's use of the values that it has taken ahead.

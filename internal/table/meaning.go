@@ -94,10 +94,10 @@ func (s *Statement) checkFindsOwnRows(id catalog.TableID) error {
 	return nil
 }
 
-// checkReadMeanings fails a write, to whichever table, that may have been computed from one which has lost its meaning.
+// checkReadMeanings fails a write, to whichever table, that may have been computed from a relation which has lost its meaning.
 func (s *Statement) checkReadMeanings() error {
 	t := s.txn
-	return t.used.meanings.check(t.hold.Schema, func(m catalog.Meaning) bool { return t.firstRead(m.Relation.ID) != nil })
+	return t.used.meanings.check(t.hold.Schema, func(m catalog.Meaning) bool { return m.Relation.View != nil || t.firstRead(m.Relation.ID) != nil })
 }
 
 // checkMeanings fails a commit whose rows have missed the copy that now goes by their name. It also fails

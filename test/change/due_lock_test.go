@@ -64,6 +64,25 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 			f.admin.Do("COMMIT")
 		})
 	}
+	for _, discard := range []string{"DROP TRIGGER archive ON t; TRUNCATE t", "DROP TABLE t"} {
+		run("a read before "+discard, func(f *fixture, other *testcluster.Conn) {
+			f.admin.Do("BEGIN; TABLE t; " + discard)
+			other.Do("SET lock_timeout = 10")
+			other.Fails(pgerr.LockNotAvailable, "INSERT INTO t (id) VALUES (1)")
+			f.admin.Do("COMMIT")
+		})
+	}
+	for _, block := range []string{"ALTER SEQUENCE q RESTART; CREATE INDEX ON t (x)", "CREATE INDEX ON t (x); ALTER SEQUENCE q RESTART"} {
+		run(block, func(f *fixture, other *testcluster.Conn) {
+			f.admin.Do("CREATE SEQUENCE q; INSERT INTO t (id) VALUES (0)")
+			f.admin.Do("BEGIN; " + block)
+			other.Do("SET lock_timeout = '20s'; INSERT INTO t (id) VALUES (1)")
+			f.admin.Do("COMMIT")
+		})
+	}
+	run("a restart of an altered table's sequence", func(f *fixture, other *testcluster.Conn) {
+		f.runBehindAWriter(other, "ALTER TABLE t ADD w int; ALTER SEQUENCE t_id_seq RESTART")
+	})
 	run("a read that has copied nothing", func(f *fixture, other *testcluster.Conn) {
 		f.admin.Do("BEGIN; TABLE t; ALTER TABLE t DROP x")
 		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")

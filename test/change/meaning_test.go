@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -56,6 +57,7 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 		{cursor, swapColumns, "FETCH c", retry},
 		{"BEGIN; " + read + " FOR UPDATE", swapColumns, "UPDATE item SET price = 11", retry},
 		{"BEGIN; " + read, swapColumns, "INSERT INTO log VALUES (10)", retry},
+		{"BEGIN; TABLE prices", swapColumns + "|" + sameView, "UPDATE item SET price = 11", retry},
 		{insert, swapColumns, read, retry},
 		{insert, swapColumns, "COMMIT", retry},
 		{insert, "ALTER TABLE item RENAME TO old; CREATE VIEW item AS TABLE copy", "COMMIT", retry},
@@ -65,6 +67,7 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 		{"BEGIN; INSERT INTO log VALUES (1)", "TRUNCATE log", "TABLE log", retry},
 
 		{serializable + "TABLE prices; " + read, harmless, "TABLE prices; UPDATE item SET price = 11; COMMIT", ""},
+		{"BEGIN; TABLE prices; CREATE OR REPLACE VIEW prices AS SELECT price FROM copy", "COMMENT ON TABLE log IS 'a'", "UPDATE item SET price = 11; COMMIT", ""},
 		{cursor, harmless, "FETCH c", ""},
 		{repeatable + "TABLE prices", swapColumns, "TABLE prices; INSERT INTO log VALUES (10); COMMIT", ""},
 		{repeatable + "TABLE prices", "DROP VIEW prices; " + sameView, "TABLE prices", ""},
@@ -80,10 +83,50 @@ func TestAnOpenInsertMissesNoDefault(t *testing.T) {
 		{insert, volatile + "| ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", retry},
 		{insert, volatile + "; ALTER TABLE t ALTER w SET DEFAULT 2", "TABLE t", retry},
 		{insert, volatile + "| ALTER TABLE t ALTER w DROP DEFAULT, ALTER v TYPE numeric", "COMMIT", retry},
+		{insert, volatile + "| ALTER TABLE t ALTER w DROP DEFAULT | ALTER TABLE t ALTER w TYPE text", "COMMIT", retry},
 		{insert, "ALTER TABLE t ADD w int | ALTER TABLE t ALTER w SET DEFAULT 1", "COMMIT", retry},
 		{insert, "ALTER TABLE t ALTER v SET DEFAULT 1", "COMMIT", retry},
 
 		{"BEGIN; INSERT INTO t VALUES (2, 2); UPDATE t SET v = NULL WHERE id = 1", "ALTER TABLE t ALTER v SET DEFAULT 1", "COMMIT", ""},
 		{insert, "ALTER TABLE t ADD w int DEFAULT 1, ADD x int | ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", ""},
 	})
+}
+
+// In PostgreSQL the other session waits for each of these blocks.
+func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
+	const (
+		views = "CREATE VIEW w AS SELECT id FROM t; CREATE VIEW top AS SELECT id FROM w"
+		setup = `CREATE TABLE t (id int PRIMARY KEY, v int DEFAULT 1); INSERT INTO t VALUES (1); CREATE TABLE log (id int);
+			CREATE VIEW tagged AS SELECT 'log'::regclass; ` + views
+		repeatable = "BEGIN ISOLATION LEVEL REPEATABLE READ; "
+	)
+	f := startEmpty(t)
+	block := f.owner.Connect()
+	for i, c := range []struct {
+		before, other, after string
+		wrong                string // counts what is wrong once the block has committed; without it, the bug is a 40001
+	}{
+		{repeatable + "TABLE top", "DROP VIEW top, w; " + views, "TABLE top", ""},
+		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
+		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
+		{repeatable + "TABLE t; TRUNCATE t", "INSERT INTO t VALUES (2)", "INSERT INTO log VALUES (1); COMMIT", "SELECT 1 - count(*) FROM t"},
+		{"BEGIN; INSERT INTO t VALUES (2)", "ALTER TABLE t ALTER v SET DEFAULT 2 | UPDATE t SET v = 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
+	} {
+		path := fmt.Sprint("SET search_path = s", i)
+		f.admin.Do(fmt.Sprintf("SET lock_timeout = '1min'; CREATE SCHEMA s%d; %s; %s", i, path, setup))
+		block.Do(path)
+		block.Do(c.before)
+		for step := range strings.SplitSeq(c.other, "|") {
+			f.admin.Do(step)
+		}
+		var bug error
+		err := block.Try(c.after)
+		if c.wrong == "" && testcluster.Code(err) == pgerr.SerializationFailure || c.wrong != "" && err == nil && f.admin.Int(c.wrong) > 0 {
+			bug = fmt.Errorf("%q was overtaken by %q", c.before, c.other)
+		} else {
+			f.must(err)
+		}
+		knownbug.Expect(t, bug)
+		block.Do("ROLLBACK")
+	}
 }

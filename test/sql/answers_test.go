@@ -14,6 +14,10 @@ func TestCornersOfRoutinesAndWritesAnswerAsInPostgres(t *testing.T) {
 		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.lowered = lower(new.word); RETURN new; END';
 		CREATE TRIGGER g BEFORE INSERT ON words FOR EACH ROW WHEN (lower(new.word) <> 'éa') EXECUTE FUNCTION fill();
 		CREATE TRIGGER g BEFORE INSERT ON plain_words FOR EACH ROW EXECUTE FUNCTION fill();
+		CREATE TABLE names (code text COLLATE "C", name text);
+		CREATE FUNCTION name_of(r names) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r.name; END';
+		CREATE FUNCTION shout() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.name = upper(name_of(new)) || upper((new).name) || upper(new.code); RETURN new; END';
+		CREATE TRIGGER g BEFORE INSERT ON names FOR EACH ROW EXECUTE FUNCTION shout();
 		CREATE FUNCTION labelled(p int) RETURNS text LANGUAGE plpgsql AS $$<<o>> DECLARE x int; n int; r record; BEGIN
 			FOR y IN 1..2 LOOP END LOOP;
 			<<m>> DECLARE x int; y int; BEGIN
@@ -41,6 +45,7 @@ func TestCornersOfRoutinesAndWritesAnswerAsInPostgres(t *testing.T) {
 	for _, c := range []struct{ query, postgres string }{
 		{"INSERT INTO words VALUES ('ÉA') RETURNING lowered", "Éa"},
 		{"INSERT INTO plain_words VALUES ('ÉA') RETURNING lowered", "éa"},
+		{"INSERT INTO names VALUES ('é', 'é') RETURNING name", "ÉÉé"},
 		{"SELECT labelled(0)", "98765431"},
 		{"SELECT depth FROM child", "2"},
 		{"SELECT f(1)", "a"},

@@ -278,7 +278,7 @@ func (t *Table) CannotFill(stored int) bool {
 func (t *Table) MayHaveLostDefault(stored int) bool {
 	for i, c := range t.Rewritten.Conversions {
 		column, missing := &t.Columns[c.Slot], t.Rewritten.Missing[i]
-		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil) {
+		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil || column.LaterDefault) {
 			return true
 		}
 	}

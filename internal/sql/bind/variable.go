@@ -129,7 +129,11 @@ func (b *Binder) variable(p place) (*expr.Expr, error) {
 	case !p.IsRow:
 		return b.typedParam(p.param), nil
 	case p.isWholeRow():
-		return b.record(b.fieldsAt(p), b.typedParam(p.param)), nil
+		row := b.record(b.fieldsAt(p), b.typedParam(p.param))
+		if b.collated != nil {
+			b.collated[row] = "" // it is typed as text, but takes no collation from its fields
+		}
+		return row, nil
 	case p.Fields == nil:
 		return nil, ErrUnassigned(p.Name)
 	}

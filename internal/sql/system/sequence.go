@@ -124,6 +124,11 @@ func (c Cluster) setval(env *expr.Env, sequences *catalog.Sequences, found catal
 	if err := sessionOf(env).CheckWritable("setval()"); err != nil {
 		return err
 	}
+	asked := found.ID
+	var err error
+	if found.Sequence, err = sessionOf(env).LockCounter(env.Context, found.Sequence); err != nil {
+		return err
+	}
 	switch least, greatest := found.Limits(); {
 	case value < least || value > greatest:
 		return pgerr.New(pgerr.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (%d..%d)", value, found.Name, least, greatest)
@@ -136,13 +141,15 @@ func (c Cluster) setval(env *expr.Env, sequences *catalog.Sequences, found catal
 	if err := c.recordSetback(env, sequences, found, value, called); err != nil {
 		return err
 	}
-	err := sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return jobs.Setval(env.Context, found.Name, v) })
-	switch drawn := sessionOf(env).Drawn(); {
-	case err != nil || !called:
-	case drawn.last == found.ID:
-		drawn.value = value
-	default:
-		drawn.keep(found.ID, value)
+	err = sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return jobs.Setval(env.Context, found.Name, v) })
+	for _, id := range []catalog.SequenceID{asked, found.ID} {
+		switch drawn := sessionOf(env).Drawn(); {
+		case err != nil || !called:
+		case drawn.last == id:
+			drawn.value = value
+		default:
+			drawn.keep(id, value)
+		}
 	}
 	return err
 }

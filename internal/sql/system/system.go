@@ -62,6 +62,8 @@ type Session interface {
 	PID() activity.PID
 	Waits() *Waits
 	Drawn() *Drawn
+	// LockCounter waits for a block that has altered a sequence, and returns that or its heir.
+	LockCounter(ctx context.Context, sequence *catalog.Sequence) (*catalog.Sequence, error)
 	CheckWritable(command string) error
 	AdvisoryLocks() *advisory.Session
 	LockTimeout() time.Duration
