@@ -16,3 +16,5 @@ The drop of a unique index now leaves a record, unless one like it stays, as in 
 **Cost.** A second sort of those updates, and some tens of bytes for each while their transaction is sent. A consumer without a unique index is stopped by a circle too.
 
 Test: `TestAUniqueValueIsGivenUpBeforeItIsTaken`.
+
+A second check found that a consumer which was behind stopped at a swap from before the unique index was made. The history has no record of an index's making, so the reader judged by it. It now passes over an index that became readable later, unless a `REINDEX` made it.

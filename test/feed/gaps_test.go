@@ -93,6 +93,12 @@ func TestAUniqueValueIsGivenUpBeforeItIsTaken(t *testing.T) {
 	conn.Do("DROP INDEX by_u")
 	late.start(n)
 	late.expect(conn, "delete once 2|NULL, update once 1|2, insert once 2|3")
+
+	behind := subscribe(t, conn, "behind", "FOR TABLE once WITH (publish = 'update')")
+	conn.Do("UPDATE once SET u = 5 - u")
+	conn.Do("CREATE UNIQUE INDEX ON once (u)")
+	behind.start(n)
+	behind.expect(conn, "update once 1|3, update once 2|2")
 }
 
 func TestOverlappingCommitsWithDDLDoNotStopTheFeed(t *testing.T) {

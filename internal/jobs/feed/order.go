@@ -99,6 +99,9 @@ func (p *period) uniqueValues(c *shard.Change) (freed, taken []uint64) {
 		if !index.Unique || index.Hidden || index.Deferrable && !p.canDisplace(c) { // a deferrable one takes any order
 			continue
 		}
+		if index.ReadableAt > c.Time && index.LockedAs == 0 && !p.canDisplace(c) { // the history has no record of an index's making
+			continue
+		}
 		deriver := index.BorrowDeriver()
 		appendHash := func(hashes []uint64, row []byte) []uint64 {
 			entry, indexed, err := deriver.Derive(p.env, c.Key, row)
