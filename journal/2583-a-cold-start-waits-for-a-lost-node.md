@@ -30,3 +30,5 @@ Once the cluster answers, it loses the node again and removes it as before. It n
 In these two seeds the leaving nodes could have told the histories apart, so not to count them is a choice. And the product's own log was the only judge of whether a wait was due.
 It would accept the stand-in as a recorded cost, with an expected failure, if the operator judged by its own view. A second verdict refused our first form of that: it allowed for a drain that nobody had asked for, and so never refused among eight nodes, and it passed with no view at all.
 The operator now keeps one view for the whole run. It helps only if it has lately seen the lost node active, and at most one other that stayed up, active and unasked to drain.
+
+A third verdict accepts that as a recorded cost, and names what it can still hide. A refused drain counts, as does a node that was seen down. And the lost node may have been dead or removed for 15 s, so a list that is stale by less goes unnoticed.

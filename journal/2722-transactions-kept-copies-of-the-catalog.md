@@ -18,3 +18,5 @@ Maps that share their unchanged parts would make a refusal much rarer. They woul
 Cost: two atomic operations a transaction, from about a hundred tables on. With thousands of tables on a small node, a few dozen blocks with DDL, or under as many different versions, get the next one 53200.
 
 Test: `TestSessionsKeepOnlyTheCatalogsThatTheyAreChargedFor`.
+
+A second check found that open blocks with temporary tables could take the whole private quota, and so fail everybody's DDL. It is now a quarter larger, and that part is for statements that end their transactions.

@@ -13,3 +13,5 @@ and joins and sorts spill as for a table. A lookup of `pg_attribute` by `attreli
 Cost: such a catalog is not shared between statements. A correlated subquery on another key gets three times the memory from its ninth run on. If that is too little, each run computes the catalog again.
 
 Test: `TestATableIsDescribedAmongMoreColumnsThanFitInMemory`.
+
+A second check found that a correlated query on 650 tables, whose rows used to fit, went from 0.13 s to minutes. A statement that keeps reading a large table now gets all the memory that it can, as before. No test guards that.

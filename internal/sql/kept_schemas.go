@@ -45,7 +45,7 @@ func (k *keptSchema) join() bool {
 }
 
 func newSchemaMemory(bytes int64) *schemaMemory {
-	return &schemaMemory{published: quota.New(bytes), private: quota.New(bytes / 5 * 2), kept: map[*catalog.Schema]*keptSchema{}}
+	return &schemaMemory{published: quota.New(bytes), private: quota.New(bytes / 2), kept: map[*catalog.Schema]*keptSchema{}}
 }
 
 // keep returns nil if there is no room for a published schema. Otherwise drop must follow.
@@ -88,7 +88,7 @@ func (m *schemaMemory) drop(k *keptSchema) {
 }
 
 // isShort reports whether what is left is for statements that end their transactions. Open blocks must not stop those.
-func (m *schemaMemory) isShort() bool { return m.published.Free() < m.published.Limit()/5 }
+func isShort(q *quota.Quota) bool { return q.Free() < q.Limit()/5 }
 
 func (m *schemaMemory) exhausted() error {
 	return pgerr.New(pgerr.OutOfMemory, "out of memory for a transaction's copy of the catalog").
@@ -101,6 +101,7 @@ type schemaCharge struct {
 	published    []*keptSchema
 	grown        bool // published has gained one since a statement last left the transaction open
 	privateBytes int64
+	openBytes    int64 // privateBytes as of then
 }
 
 // change makes it the charge for some distinct schemas.
@@ -132,6 +133,7 @@ func (c *schemaCharge) change(m *schemaMemory, schemas []*catalog.Schema) error 
 		return m.exhausted()
 	}
 	c.privateBytes += more
+	c.openBytes = min(c.openBytes, c.privateBytes)
 	return nil
 }
 
@@ -178,10 +180,11 @@ func (s *Session) chargeOpenBlock() error {
 	if err := s.chargeSchemas(); err != nil {
 		return err
 	}
-	if m := s.engine.schemaMemory; s.block.schemas.grown && m.isShort() {
+	m, c := s.engine.schemaMemory, &s.block.schemas
+	if c.grown && isShort(m.published) || c.privateBytes > c.openBytes && isShort(m.private) {
 		return m.exhausted()
 	}
-	s.block.schemas.grown = false
+	c.grown, c.openBytes = false, c.privateBytes
 	return nil
 }
 

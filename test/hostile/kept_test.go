@@ -112,6 +112,9 @@ func TestSessionsKeepOnlyTheCatalogsThatTheyAreChargedFor(t *testing.T) {
 			t.Errorf("%+v: %d of %d blocks were served", c, served, len(sessions))
 		}
 		admin.Do("SELECT count(*) FROM t")
+		if !c.newVersions {
+			admin.Do("COMMENT ON TABLE t IS 'beside them'")
+		}
 		each("ROLLBACK", false)
 	}
 

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"ledgerline/internal/sql/logical"
@@ -28,7 +29,7 @@ type virtualIndex struct {
 // maxVirtualIndexes keeps the indexes of a virtual table about as small as its rows.
 const maxVirtualIndexes = 8
 
-// manyVirtualReads is how often a statement computes the rows of a large table before it gives them more memory.
+// manyVirtualReads is how often a statement computes the rows of a large table before it gives them all the memory that it can get.
 const manyVirtualReads = 8
 
 func (x *Execution) virtualTable(source *logical.Source) (_ *virtualTable, err error) {
@@ -50,7 +51,7 @@ func (x *Execution) virtualTable(source *logical.Source) (_ *virtualTable, err e
 	case t.reads == 0:
 		t.rows, t.kept, err = source.Large.RowsWithin(&x.Env, x.spillThreshold())
 	case t.reads == manyVirtualReads:
-		t.rows, t.kept, err = source.Large.RowsWithin(&x.Env, 3*x.spillThreshold())
+		t.rows, t.kept, err = source.Large.RowsWithin(&x.Env, math.MaxInt)
 	}
 	t.reads++
 	return t, err
