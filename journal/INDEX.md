@@ -1027,6 +1027,7 @@ This page is generated. [README.md](README.md) says how.
 | [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
 | [2811](2811-routines-ran-with-other-rights.md) | Routines ran with other rights than in PostgreSQL | current |
 | [2812](2812-a-chosen-name-was-taken-meanwhile.md) | A name that was chosen for a key was taken meanwhile | current |
+| [2814](2814-cluster-time-stood-still-in-a-cold-start.md) | Cluster time stood still in a cold start, and a lease with it | current |
 | [2830](2830-a-name-changed-its-meaning.md) | A name changed its meaning under a transaction | current |
 | [2831](2831-write-skew-across-a-swap.md) | Write skew across a swap of tables | current |
 | [2832](2832-an-open-insert-missed-a-volatile-default.md) | An open insert missed a volatile default | current |

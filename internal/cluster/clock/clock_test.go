@@ -287,3 +287,19 @@ func TestAStalledTimekeeperDoesNotStepTheTime(t *testing.T) {
 		t.Errorf("the time stepped by %v", step)
 	}
 }
+
+// Cluster time is an hour ahead of the wall clock, and the node last heard of it a minute ago.
+func TestAColdStartCountsTheTimeSinceItsLastSample(t *testing.T) {
+	c := startCluster(t)
+	successor, heard := c.clocks[0], c.await(0, 1).Latest.Add(time.Hour)
+	c.stops[0]()
+	c.clocks[0] = nil
+	last := *successor.follower.Load()
+	then := rawtime.Now().Add(-time.Minute)
+	last.sample = newSample(reading{Interval{heard, heard}, 1}, then, then)
+	successor.follower.Store(&last)
+	keeper, _, err := successor.takeOver(t.Context(), 2, 0)
+	if passed := keeper.time(rawtime.Now()).Sub(heard); err != nil || passed < atLeast(time.Minute) {
+		t.Errorf("%v have passed: %v", passed, err)
+	}
+}

@@ -193,6 +193,9 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 		}
 	}
 	wall := wallSeed()
+	if last := c.follower.Load().sample; last.term != 0 { // or a time that is ahead of the wall clock would stand still, and leases with it
+		wall = max(wall, last.at(rawtime.Now()).Earliest)
+	}
 	if limit != 0 && c.countSuspensions() != 0 {
 		wall = 0 // it has jumped, and to follow it would end every open snapshot
 	}
