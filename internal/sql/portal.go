@@ -46,6 +46,7 @@ type Portal struct {
 	needsHeader bool      // the client has yet to be told the columns
 	sent        bool      // the client has received part of the result, so a retry is impossible
 	last        bool      // an implicit transaction ends with this run of it
+	transient   bool      // an implicit transaction ends with the message that has it
 	ahead       Lookahead // which has said so, in the extended protocol
 	sequence    uint64    // its place among the portals that the session has bound or started
 	position    int64     // the rows that it has sent or skipped, unless it is a cursor
@@ -66,7 +67,7 @@ func (p *Portal) bind(statement *Statement, args []datum.Datum, formats []int16)
 	p.close()
 	p.Statement, p.Formats = statement, append(p.Formats[:0], formats...)
 	p.state, p.target, p.args = bound, statement, append(p.args[:0], args...)
-	p.needsHeader, p.sent, p.sequence, p.position, p.ahead = false, false, 0, 0, nil
+	p.needsHeader, p.sent, p.sequence, p.position, p.ahead, p.transient = false, false, 0, 0, nil, false
 }
 
 func (p *Portal) close() {

@@ -27,8 +27,14 @@ func (s *Session) Query(ctx context.Context, text string) (err error) {
 	if err != nil {
 		return err
 	}
+	lastControl := -1 // the last statement that may begin a block
 	for i := range statements {
-		if err := s.runSimple(ctx, &statements[i], i == len(statements)-1); err != nil {
+		if statements[i].query.tree.GetTransactionStmt() != nil {
+			lastControl = i
+		}
+	}
+	for i := range statements {
+		if err := s.runSimple(ctx, &statements[i], i > lastControl, i == len(statements)-1); err != nil {
 			return locate(err, text, statements[i].Offset)
 		}
 	}
@@ -86,7 +92,7 @@ func parseSimple(cache *planCache, part syntax.Statement) (simpleStatement, erro
 	return simpleStatement{part, q, nil}, err
 }
 
-func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, last bool) error {
+func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, transient, last bool) error {
 	ctx, timer := s.startTimer(ctx)
 	defer timer.stop()
 	statement, args, err := s.describeSimple(simple, func(q *query) (*Statement, error) { return s.describe(ctx, q) })
@@ -98,7 +104,7 @@ func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, last b
 	}
 	p := &s.portals.unnamed
 	p.bind(statement, args, nil)
-	statement.adHoc, p.needsHeader = true, true
+	statement.adHoc, p.needsHeader, p.transient = true, true, transient
 	p.source.version, p.source.simple = statement.inferred, simple
 	_, err = s.execute(ctx, p, 0, last)
 	return err

@@ -87,7 +87,7 @@ func (s *Statement) Finish(ctx context.Context) error {
 		err = s.requireJudges(ctx)
 	}
 	// The commit checks the same, without a call of its own.
-	if err == nil && (!s.txn.autocommit || s.txn.upserts.schema != nil) {
+	if err == nil && (!s.txn.autocommit || s.txn.upserts.schema != nil || s.txn.buffer.InsertsOverLockedRead()) {
 		err = s.checkUnique(ctx, s.start)
 	}
 	if err == nil && !s.txn.autocommit && s.schema.HasForeignKeys() {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -69,6 +71,21 @@ func TestIdleSessionsKeepNoRow(t *testing.T) {
 	}
 }
 
+func TestAPreparedStatementKeepsOnlyTheStartOfItsName(t *testing.T) {
+	t.Parallel()
+	node, conn := startWithLittleMemory(t)
+	before := reachableMB(t, node)
+	const statements = 40
+	for i := range statements { // The driver's own call would add a Describe, which may not be so long.
+		conn.PgConn().Frontend().SendParse(&pgproto3.Parse{Name: fmt.Sprint(i, strings.Repeat("x", 1<<20)), Query: "SELECT 1"})
+		conn.Do("SELECT 2")
+	}
+	if prepared := conn.Int("SELECT count(*) FROM pg_prepared_statements WHERE name LIKE '%xxx'"); prepared != statements {
+		t.Fatalf("%d statements are prepared", prepared)
+	}
+	expectReachable(t, node, before+20)
+}
+
 func TestSessionsKeepOnlyTheCatalogsThatTheyAreChargedFor(t *testing.T) {
 	t.Parallel()
 	node, admin := startWithLittleMemory(t)
@@ -114,6 +131,7 @@ func TestSessionsKeepOnlyTheCatalogsThatTheyAreChargedFor(t *testing.T) {
 		admin.Do("SELECT count(*) FROM t")
 		if !c.newVersions {
 			admin.Do("COMMENT ON TABLE t IS 'beside them'")
+			admin.Do("COMMENT ON TABLE t IS 'one'; COMMENT ON TABLE t IS 'message'")
 		}
 		each("ROLLBACK", false)
 	}

@@ -50,6 +50,15 @@ func (b *Buffer) HasLockedRead(key txn.Key) bool {
 	return b.ReliesOn(key) || slices.ContainsFunc(b.undoneReads, func(r LockedRead) bool { return r.isOf(key) })
 }
 
+// InsertsOverLockedRead reports whether a new row has the key of one that was read under a lock.
+// The commit could not tell that duplicate from another's change of the row.
+func (b *Buffer) InsertsOverLockedRead() bool {
+	return slices.ContainsFunc(b.lockedReads, func(r LockedRead) bool {
+		position := b.Last(r.Table, r.Key)
+		return position != None && b.At(position).Base == nil
+	})
+}
+
 // LockedReads returns the locked reads in their order. The caller must not change them.
 func (b *Buffer) LockedReads() []LockedRead { return b.lockedReads }
 
