@@ -21,17 +21,10 @@ const etcdVoter = `ledgerline_role{role="etcd-voter"}`
 // has that on its disk. It also waits for the time quorum, which follows about a second later.
 func awaitVoters(t *testing.T, c *testcluster.Cluster, voters ...*testcluster.Node) {
 	t.Helper()
-	var want []string
-	for _, n := range voters {
-		want = append(want, n.Address())
-	}
-	slices.Sort(want)
 	for _, n := range running(c) {
 		testcluster.Eventually(t, fmt.Sprint("the voters known to node ", n.ID), func() error {
-			var saved struct{ Members []string }
-			data, err := os.ReadFile(filepath.Join(n.Dir, control.IdentityFiles[0]))
-			if err != nil || json.Unmarshal(data, &saved) != nil || !slices.Equal(slices.Sorted(slices.Values(saved.Members)), want) {
-				return fmt.Errorf("it has %v, want %v (%v)", saved.Members, want, err)
+			if err := knowsVoters(n, voters...); err != nil {
+				return err
 			}
 			if votes := n.Metric(etcdVoter) == 1; votes != slices.Contains(voters, n) {
 				return fmt.Errorf("that it votes is %v", votes)
@@ -42,6 +35,21 @@ func awaitVoters(t *testing.T, c *testcluster.Cluster, voters ...*testcluster.No
 			return nil
 		})
 	}
+}
+
+// knowsVoters returns an error unless those are the voters that a node has saved.
+func knowsVoters(n *testcluster.Node, voters ...*testcluster.Node) error {
+	var want []string
+	for _, voter := range voters {
+		want = append(want, voter.Address())
+	}
+	slices.Sort(want)
+	var saved struct{ Members []string }
+	data, err := os.ReadFile(filepath.Join(n.Dir, control.IdentityFiles[0]))
+	if err != nil || json.Unmarshal(data, &saved) != nil || !slices.Equal(slices.Sorted(slices.Values(saved.Members)), want) {
+		return fmt.Errorf("it has %v, want %v (%v)", saved.Members, want, err)
+	}
+	return nil
 }
 
 func running(c *testcluster.Cluster) []*testcluster.Node {
