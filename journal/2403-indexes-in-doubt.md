@@ -20,7 +20,7 @@ To take a missing value from the key gives `2.5` for `2.50`. To mark the doubtfu
 
 **Cost.** Sound indexes of those shapes are rebuilt too, once. A JSON field in format 6.
 
-**Limits.** Nothing shows a check that has since been dropped, or a conversion that a later rewrite or a new primary key has erased from the catalog. `ledgerline.check_index` finds those.
+**Limits.** Nothing shows a check that has since been dropped, or a conversion that a later rewrite or a new primary key has erased from the catalog. The migration finds those by [comparing](3204-compare-an-index-that-nothing-betrays.md).
 A row that came back, or was written from a wrong answer, cannot be told from any other. A node of the old release goes on answering wrongly.
 
 **Test.** `TestIndexesThatTheLastReleaseHasSpoiledAreNotTrustedAndAreRebuilt` has the released binary spoil four indexes, and asks at each step of a rolling upgrade.

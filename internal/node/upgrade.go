@@ -37,8 +37,8 @@ func (n *node) followVersion(ctx context.Context) error {
 
 // migrate brings the indexes and the checks up to the cluster version.
 func (n *node) migrate(ctx context.Context) {
-	n.jobs.Migrate(ctx, func(ctx context.Context, statement string) error {
-		_, err := console.Query(ctx, n.engine, statement)
-		return err
+	n.jobs.Migrate(ctx, func(ctx context.Context, statement string) (int, error) {
+		rows, err := console.Query(ctx, n.engine, statement)
+		return len(rows), err
 	})
 }

@@ -66,3 +66,28 @@ func TestIndexesThatTheLastReleaseHasSpoiledAreNotTrustedAndAreRebuilt(t *testin
 	expect(t, conn, invalidIndexes, "")
 	expect(t, conn, unalteredID, unaltered)
 }
+
+func TestTheUpgradeFindsASpoiledIndexThatTheCatalogDoesNotBetray(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Shards: 2})
+	conn := c.Node(1).Connect()
+	for _, statement := range []string{
+		`CREATE TABLE events (id int PRIMARY KEY, at text, n text, u int UNIQUE); CREATE INDEX "by 'Time'" ON events (at)`,
+		"INSERT INTO events VALUES (1, 'now', '1', 1), (2, '2020-01-01', '2', 2)",
+		"ALTER TABLE events ALTER at TYPE timestamptz USING at::timestamptz",
+		"ALTER TABLE events ALTER n TYPE int USING n::int",
+		"DELETE FROM events WHERE id = 1",
+	} {
+		conn.Do(statement)
+	}
+	const strays, soundID = `SELECT extra FROM ledgerline.check_index('by ''Time''')`, "SELECT 'events_u_key'::regclass::oid"
+	expect(t, conn, strays, "1")
+	sound := conn.Text(soundID)
+
+	upgradeAndHold(t, c, "change.rebuilding", func() {})()
+	conn = c.Node(1).Connect()
+	await(t, conn, "SELECT count(*) FROM ledgerline.jobs WHERE statement ~ '^REINDEX|events_u_key matches' AND status = 'done'", "2")
+	expect(t, conn, strays, "0")
+	expect(t, conn, soundID, sound)
+	expectLookup(t, conn, `"by 'Time'"`, "SELECT id FROM events WHERE at = '2020-01-01'", "2")
+}

@@ -30,7 +30,8 @@ import (
 //  2. It raises the catalog's revision. From that version on statements call the corrected functions, and read the new indexes.
 //  3. It gives each new index the name of the old one, and drops that.
 //  4. It validates each CHECK whose values those may change, and marks one that a row violates as NOT VALID.
-//     It also rebuilds each index that an earlier release may have spoiled (catalog.Schema.Doubts).
+//     It also rebuilds each index that an earlier release may have spoiled (catalog.Schema.Doubts),
+//     or that differs from its table (catalog.Schema.Unproven).
 //
 // It keeps no record, since what is left to do follows from the catalog. No answer rests on its order either: an index
 // that the revision has left behind is invalid (catalog.FormerValues), and is rebuilt like the others.
@@ -47,9 +48,12 @@ const (
 	maxDoublings = 14
 )
 
-// Migrate does its part in migrations until ctx ends. run executes a statement as the administrator.
+// A Query runs a statement as the administrator, and returns how many rows that gives.
+type Query func(ctx context.Context, statement string) (rows int, _ error)
+
+// Migrate does its part in migrations until ctx ends.
 // A node campaigns for the role only while there is work, so this costs etcd nothing outside an upgrade.
-func (js *Jobs) Migrate(ctx context.Context, run func(context.Context, string) error) {
+func (js *Jobs) Migrate(ctx context.Context, run Query) {
 	m := migration{Jobs: js, run: run, failures: map[subject]*failures{}}
 	for ; ctx.Err() == nil; async.Sleep(ctx, migrationInterval) {
 		if !m.hasWork() {
@@ -71,7 +75,7 @@ func (js *Jobs) Migrate(ctx context.Context, run func(context.Context, string) e
 
 type migration struct {
 	*Jobs
-	run func(context.Context, string) error
+	run Query
 
 	schema   *catalog.Schema // the one last examined,
 	version  wire.Version    // for this cluster version
@@ -96,7 +100,17 @@ type repair struct {
 type failures struct {
 	count   int
 	retryAt time.Time
+	verdict verdict // so that a retry does not read the table again
 }
+
+// A verdict is the outcome of comparing an index with its table.
+type verdict uint8
+
+const (
+	notCompared verdict = iota
+	matches
+	differs
+)
 
 func (m *migration) hasWork() bool {
 	if schema, version := m.Leases.Latest(), m.Plane.Version(); schema != m.schema || version != m.version {
@@ -142,6 +156,11 @@ func (m *migration) examine(t *catalog.Table) {
 			}
 			rebuild := func(ctx context.Context) error { return m.rebuild(ctx, t.Sibling(ix.Name), revision) }
 			m.repairs = append(m.repairs, repair{subject{index: ix.ID, name: ix.Name}, ix.Unique, rebuild})
+		} else if ix.State.Reads() && !ix.Hidden && !ix.IsPaired() && m.schema.Unproven(t, ix) && m.schema.Invalid(ix) == "" {
+			r := repair{subject: subject{index: ix.ID, name: ix.Name}}
+			tries := m.failuresOf(r)
+			r.do = func(ctx context.Context) error { return m.prove(ctx, t, ix, &tries.verdict) }
+			m.repairs = append(m.repairs, r)
 		}
 	}
 	for _, check := range t.Checks {
@@ -211,11 +230,36 @@ func (m *migration) rebuild(ctx context.Context, index catalog.Name, revision wi
 	return err
 }
 
+// prove marks an index as sound if it matches its table, and otherwise rebuilds it.
+func (m *migration) prove(ctx context.Context, t *catalog.Table, ix *catalog.Index, found *verdict) error {
+	schema, name := m.Leases.Latest(), t.Sibling(ix.Name)
+	if *found == notCompared {
+		rows, err := m.run(ctx, catalog.Path{}.Entering(schema.HomeOf(t).Database)+
+			fmt.Sprintf("SELECT 1 FROM ledgerline.check_index(%s) WHERE missing + extra > 0", expr.QuoteLiteral(schema.Qualified(name))))
+		if err != nil {
+			return err
+		}
+		if _, named := m.Leases.Latest().Index(name); named == nil || named.ID != ix.ID {
+			return nil // another may have been compared
+		}
+		if *found = matches; rows > 0 {
+			slog.Warn("an index that an earlier release has stored differs from its table, and is rebuilt", "index", name)
+			*found = differs
+		}
+	}
+	if *found == differs {
+		return m.rebuild(ctx, name, schema.Revision())
+	}
+	j := newJob(revise, fmt.Sprintf("note that index %s matches its table", schema.Spelled(name)))
+	j.Table, j.Proven = t.ID, ix.ID
+	return m.submitAndWait(ctx, j)
+}
+
 func (m *migration) validateCheck(ctx context.Context, t *catalog.Table, check string) error {
 	schema := m.Leases.Latest()
 	statement := catalog.Path{}.Entering(schema.HomeOf(t).Database) +
 		fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %s", schema.Qualified(t.FullName()), expr.QuoteIdentifier(check))
-	err := m.run(ctx, statement)
+	_, err := m.run(ctx, statement)
 	// A row also disproves a check if that raises an error on it.
 	isDisproof := pgerr.Is(err, pgerr.CheckViolation) || err != nil && strings.HasPrefix(string(pgerr.From(err).Code), "22")
 	if !isDisproof || m.Plane.Version() < wire.V6 {

@@ -20,7 +20,7 @@ func (s *Schema) MarkSound(table TableID, ix *Index) {
 // keepSound marks the indexes of a Clone that were beyond doubt in its old definition, so that the new one raises none.
 func (s *Schema) keepSound(old, t *Table) {
 	for _, ix := range old.Indexes {
-		if !ix.Sound && !ix.ForTarget && t.Index(ix.ID) != nil && !s.Doubts(old, ix) {
+		if !ix.Sound && !ix.ForTarget && t.Index(ix.ID) != nil && !s.Doubts(old, ix) && !s.Unproven(old, ix) {
 			t.ChangeIndex(ix.ID, func(ix *Index) { s.MarkSound(t.ID, ix) })
 		}
 	}
@@ -29,6 +29,12 @@ func (s *Schema) keepSound(old, t *Table) {
 // Doubts reports whether the migration is to rebuild an index of t. That waits until the new one can be marked as sound.
 func (s *Schema) Doubts(t *Table, ix *Index) bool {
 	return s.Revision() >= wire.V6 && (len(t.MayLack(ix)) > 0 || s.mayHaveStrays(t, ix))
+}
+
+// Unproven reports whether the migration is to compare an index with t. What has spoiled such a one may have left the
+// catalog: a check can be dropped, and each rewrite forgets the conversions of the last. That is rare, so it stays in use.
+func (s *Schema) Unproven(t *Table, ix *Index) bool {
+	return s.Revision() >= wire.V6 && t.mayHaveSpoiled(ix) && (ix.Constraint || t.Rewritten != nil)
 }
 
 func (t *Table) mayHaveSpoiled(ix *Index) bool {
@@ -62,6 +68,5 @@ func (s *Schema) mayHaveStrays(t *Table, ix *Index) bool {
 	}
 	// A check on the time is common, and has spoiled an index only in a narrow race. So that index is
 	// not taken out of use for as long as an upgrade lasts, but only once it can be rebuilt.
-	return s.Revision() >= wire.V6 && (ix.Constraint || t.Rewritten != nil) &&
-		slices.ContainsFunc(t.Checks, func(check Check) bool { return check.Expr.Volatility() != expr.Immutable })
+	return s.Unproven(t, ix) && slices.ContainsFunc(t.Checks, func(check Check) bool { return check.Expr.Volatility() != expr.Immutable })
 }
