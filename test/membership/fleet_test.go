@@ -2,6 +2,7 @@ package membership
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -118,6 +119,34 @@ func TestAJoinAndADrainFailNoRequest(t *testing.T) {
 	}
 	f.awaitReplicas(4, 4, 4, 0)
 	clients.Stop(f.conn)
+}
+
+func TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt(t *testing.T) {
+	f := startFleet(t, testcluster.Options{})
+	f.join()
+	testcluster.Eventually(t, "a time quorum that is recorded, and not presumed", func() error {
+		if f.Node(1).Metric("ledgerline_clock_epoch") == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	awaitVoters(t, f.Cluster, f.Nodes[:3]...)
+	for _, n := range f.Nodes {
+		n.Point("clock.following").Hold()
+	}
+	f.conn.Do("SELECT ledgerline.drain_node(2)")
+	f.awaitReplicas(4, 0, 4, 4)
+	testcluster.Eventually(t, "node 1 to know that node 2 has left etcd", func() error {
+		return knowsVoters(f.Node(1), f.Node(1), f.Node(3), f.Node(4))
+	})
+	const state = "SELECT state || ' ' || etcd FROM ledgerline.nodes WHERE id = 2"
+	if got := f.conn.Text(state); got != "draining true" {
+		t.Errorf("a member of the time quorum is shown as %q", got)
+	}
+	for _, n := range f.Nodes {
+		n.Point("clock.following").Release()
+	}
+	f.await(state, "drained false")
 }
 
 func TestADeadNodeIsReplacedAndMayReturn(t *testing.T) {

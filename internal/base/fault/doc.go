@@ -135,6 +135,7 @@
 //
 //   - table.stale-lease: A shard refused a write because its schema lease was stale, and the gateway derived the write
 //     again.
+//   - clock.following: The timekeeper is about to give the time quorum other members.
 //   - clock.sealed: The node has sealed an epoch of the time quorum, and has not written the next.
 //   - lease.unconfirmed: Too few nodes confirmed the time for a statement, which asks again.
 //   - table.objecting: A write met a possible duplicate in a unique index that was being validated, and is about to commit

@@ -90,6 +90,7 @@ func (c *Clock) reviewMembers(ctx context.Context) {
 		v := c.view.Load()
 		registered, err := c.plane.Nodes(ctx)
 		if wanted := c.chooseMembers(registered, v.nodes()); err == nil && (v.number == firstEpoch || !slices.Equal(wanted, v.nodes())) {
+			fault.Reach("clock.following")
 			err = c.succeed(ctx, v, wanted)
 		}
 		if err != nil {

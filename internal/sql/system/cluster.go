@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/sql/plan"
@@ -46,7 +47,7 @@ func (c Cluster) nodesView() *plan.Source {
 				}
 				status := statuses[node.ID]
 				state := status.State.String()
-				votes := slices.Contains(c.Plane.Members(), node.Address)
+				votes := c.votes(node)
 				if status.Drained() && !votes {
 					state = "drained"
 				}
@@ -59,6 +60,13 @@ func (c Cluster) nodesView() *plan.Source {
 			return rows, nil
 		},
 	}
+}
+
+// votes reports whether a node is a voter of the embedded etcd. The time quorum follows those a
+// little later, so the cluster depends on a former voter until it has left that too.
+func (c Cluster) votes(node control.Node) bool {
+	voters := c.Plane.Members()
+	return slices.Contains(voters, node.Address) || len(voters) > 0 && slices.Contains(c.Jobs.Clock.Members(), node.ID)
 }
 
 // nodeFunctions returns the functions that change a node's state.
