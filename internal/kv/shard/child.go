@@ -74,8 +74,9 @@ func (a *applier) applyActivation(inherited *Inheritance) {
 	a.setRecord(activeKey(a.id), new(wire.Empty))
 	s.ReadLeaseEnd, s.Fence, s.SafePoint = max(s.ReadLeaseEnd, inherited.ReadLeaseEnd), inherited.Fence, inherited.SafePoint
 	s.OldestAccepted = max(s.OldestAccepted, inherited.OldestAccepted)
-	for i := range inherited.indexes {
-		a.applyIndexTransition(&inherited.indexes[i])
+	for _, step := range s.inheritIndexes(inherited.indexes) {
+		a.setRecord(indexKey(a.id, step.Index), &step.To)
+		a.pinState = a.next
 	}
 }
 

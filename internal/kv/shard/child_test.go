@@ -1,16 +1,21 @@
 package shard
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/kv/shard/locktable"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/storage/store"
 )
 
 // A successor that started from the inherited locks would tell the transaction that it still has all of its own.
@@ -60,5 +65,26 @@ func TestAChildGrantsNoLockWhileASuccessorWouldStartFromTheInheritedOnes(t *test
 	}
 	if err := l.waitUnlocking(t.Context(), done, time.Minute); err != nil || inherits {
 		t.Errorf("a successor would have the inherited lock without the new one: %t, %v", inherits, err)
+	}
+}
+
+func TestAChildInheritsManyDroppedIndexesWithLittleWork(t *testing.T) {
+	const dropped = 5000
+	s := must(store.OpenOn(vfs.NewMem(), "", 1<<30))
+	defer s.Close()
+	m := must(loadMachine(&Host{store: s}, nil, 0))
+	checkpoint, inherited := s.NewBatch(), new(Inheritance)
+	defer checkpoint.Close()
+	m.state.filling = true
+	former := m.state
+	for id := range base.IndexID(dropped) {
+		inherited.indexes = append(inherited.indexes, indexTransition{id + 1, indexState{Phase: removed}})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	check(m.Apply(t.Context(), [][]byte{wire.Marshal(&command{Activation: inherited})}, checkpoint))
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / dropped; len(m.state.indexes) != dropped || len(former.indexes) != 0 || each > 20_000 {
+		t.Errorf("it has %d indexes, its former state has %d, and each took %d bytes", len(m.state.indexes), len(former.indexes), each)
 	}
 }

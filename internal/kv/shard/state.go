@@ -125,6 +125,19 @@ func (s *state) advanceIndex(index base.IndexID, next indexState) bool {
 	return true
 }
 
+// inheritIndexes is advanceIndex for steps that pin nothing, and returns those that are a change.
+// There is one for each index that the cluster has ever dropped, so it copies the map only once.
+func (s *state) inheritIndexes(steps []indexTransition) (taken []indexTransition) {
+	s.indexes = maps.Clone(s.indexes)
+	for _, step := range steps {
+		if step.To.Phase > s.indexes[step.Index].Phase {
+			s.indexes[step.Index], taken = step.To, append(taken, step)
+		}
+	}
+	s.countPins()
+	return taken
+}
+
 // A loggedAttempt is an attempt with its prepare result, as it is logged.
 type loggedAttempt struct {
 	shardapi.PrepareResult
