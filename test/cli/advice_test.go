@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,4 +93,25 @@ func TestStatusLeadsOutOfTheLossOfTwoNodesOfFive(t *testing.T) {
 	}
 	awaitStatus(t, first.DSN, 0)
 	answers(t, first.DSN, "SELECT count(*) FROM t", "100")
+}
+
+func TestStatusIsNotHealthyWhileARemovedNodeVotes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	conn := c.Node(1).Connect()
+	c.Node(3).Kill()
+	testcluster.Eventually(t, "the removal", func() error { return conn.Try("SELECT ledgerline.remove_node(3)") })
+	awaitStatus(t, c.Node(1).DSN, 1, "is still a member of etcd", "Add a node")
+}
+
+func TestStatusCorrectsTheJoinOfAnEmptyNode(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Shards: 1})
+	gone, emptied := c.Node(4), c.Node(5)
+	gone.Kill()
+	emptied.Kill()
+	emptied.WipeDisk()
+	emptied.Argv[slices.Index(emptied.Argv, "--join")+1] = gone.Address()
+	emptied.Start()
+	awaitStatus(t, c.Node(1).DSN, 1, "start it again with --join "+c.Node(1).Address())
 }

@@ -249,7 +249,11 @@ const startIt = "Start %s with its usual command. Its own disk will do, or an ol
 // judgeWaits reports a node that has restarted, and waits for others that are silent.
 func (s *survey) judgeWaits(r selfReport) {
 	answers := func(address string) bool { _, ok := s.reports[address]; return ok }
-	if awaited := slices.DeleteFunc(r.EtcdAwaits, answers); len(awaited) > 0 && !r.Joined {
+	serving := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Live && s.reports[n.Address].Serving })
+	if awaited := slices.DeleteFunc(r.EtcdAwaits, answers); !r.Joined && serving >= 0 && s.idOf(r.Address) != 0 && len(awaited) == 0 {
+		s.note(Degraded, fmt.Sprintf("%s has an empty directory, and waits to join a cluster.", s.name(r.Address)),
+			fmt.Sprintf("If its --join names no node that runs, start it again with --join %s", s.Nodes[serving].Address))
+	} else if len(awaited) > 0 && !r.Joined {
 		s.note(Degraded, fmt.Sprintf("%s has an empty directory, and waits for %s, to found the cluster or to rejoin it.", s.name(r.Address), s.names(awaited)),
 			fmt.Sprintf("Start %s.", s.names(awaited)))
 	} else if !r.Joined {

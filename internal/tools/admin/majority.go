@@ -38,6 +38,9 @@ func (s *survey) judgeDownNodes() {
 				"Stop it again once it has no replicas left. If its address cannot be had, restore a backup.")
 		case needed[node.ID]:
 			s.note(Degraded, name+" is down.", start, "Do not remove it now: some of its shards have no majority, and so cannot be rebuilt elsewhere.")
+		case !node.Live && removed && node.Etcd:
+			s.note(Degraded, name+" has been removed, but is still a member of etcd. Another member that crashes would wait for it.",
+				"Add a node to take its place, unless three are left.")
 		case !node.Live && !removed:
 			s.note(Degraded, name+" is down.", start, "If it is gone for good:\n"+s.removal(node.Address))
 		}
