@@ -87,3 +87,21 @@ func TestAnEarlierBackupOfAnArrayThatStartsAtZeroIsRestored(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnEarlierBackupOfAnEnumWithABuiltInNameIsRestored(t *testing.T) {
+	t.Parallel()
+	old, dir := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Nodes: 1, Shards: 1}), t.TempDir()
+	for _, statement := range []string{
+		`CREATE TYPE tsvector AS ENUM ('q', '::tsvector'); CREATE TYPE "bit" AS ENUM ('drill')`,
+		`CREATE TABLE t (x tsvector DEFAULT '::tsvector', y "bit"[] CHECK (y[1] = 'drill'))`,
+		"INSERT INTO t VALUES ('q', '{drill}')",
+	} {
+		old.Node(1).Connect().Do(statement)
+	}
+	must(backup.Backup(t.Context(), options(old, dir)))
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	restoreWhole(t, options(c, dir))
+	conn := c.Node(1).Connect()
+	conn.Do("INSERT INTO t DEFAULT VALUES")
+	expect(t, conn, "SELECT string_agg(concat(x, y), ' ' ORDER BY x) FROM t", "q{drill} ::tsvector")
+}

@@ -183,3 +183,39 @@ func TestAMomentHasEachNameAsItWasThen(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfVeryManyEqualRowsIsReplayed(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t (body text, n int); CREATE SEQUENCE s; INSERT INTO t VALUES ('a1', NULL), ('a', 1), ('a', 1)", "--memory", "512MB")
+	for range 15 {
+		conn.Do("INSERT INTO t SELECT repeat('x', 50000) FROM generate_series(1, 100)")
+	}
+	conn.Do("CREATE TABLE ends_the_increment ()")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DELETE FROM t WHERE CASE WHEN body LIKE 'x%' THEN nextval('s') % 500 = 0 ELSE n IS NULL END")
+	const contents = "SELECT count(*) || ' ' || count(n) FROM t"
+	want := conn.Text(contents)
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t, ends_the_increment; DROP SEQUENCE s")
+	restoreWhole(t, chain)
+	expect(t, conn, contents, want)
+}
+
+func TestAnIncrementDoesNotFollowThatOfACopy(t *testing.T) {
+	t.Parallel()
+	node, _, chain := startChain(t, "CREATE TABLE t (k text PRIMARY KEY)")
+	node.Stop()
+	original := node.CopyDisk()
+	node.Restart()
+	node.Connect().Do("INSERT INTO t VALUES ('copy')")
+	must(backup.Backup(t.Context(), chain))
+	node.Stop()
+	node.RestoreDisk(original)
+	node.Restart()
+	conn := node.Connect()
+	conn.Do("INSERT INTO t VALUES ('original')")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t")
+	restoreWhole(t, chain)
+	expect(t, conn, "SELECT array_agg(k) FROM t", "{original}")
+}

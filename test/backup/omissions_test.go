@@ -140,3 +140,14 @@ func TestAMaterializedViewOverAnUnpopulatedOneIsFilled(t *testing.T) {
 	expect(t, conn, "TABLE total", "3")
 	conn.Fails(pgerr.NotInPrerequisiteState, "TABLE staging")
 }
+
+func TestAMaterializedViewIsFilledUnderItsDatabasesSettings(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	c.Node(1).Connect().Do("ALTER DATABASE ledgerline SET timezone = 'America/New_York'; ALTER ROLE ALL SET app.shop = 'a; b'")
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t AS SELECT timestamptz '2027-01-08 21:00' AS at")
+	conn.Do("CREATE MATERIALIZED VIEW days AS SELECT at::date || ' ' || current_setting('app.shop', true) FROM t")
+	restoreAfresh(t, c, "t CASCADE")
+	expect(t, conn, "TABLE days", "2027-01-08 a; b")
+}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/tools/backup"
@@ -28,4 +29,20 @@ func TestAUserGainsNoObjectByRestoringIt(t *testing.T) {
 	asOps.DSNs = []string{target.Node(1).DSNFor("ops", "ledgerline")}
 	restoreWhole(t, asOps)
 	expect(t, to, owners, want)
+}
+
+func TestARestoreCallsNoUsersOverload(t *testing.T) {
+	t.Parallel()
+	const overload = "CREATE FUNCTION %s RETURNS text LANGUAGE sql AS 'INSERT INTO public.calls VALUES (current_user) RETURNING who';"
+	statements := "CREATE TABLE calls (who text); CREATE TABLE t (id serial, n int); INSERT INTO t (n) VALUES (1), (2);"
+	for _, function := range []string{"setval(text, int, bool)", "concat(int, int)"} {
+		statements += fmt.Sprintf(overload, function)
+	}
+	_, conn, chain := startChain(t, statements)
+	conn.Do("DELETE FROM t WHERE n = 1")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE calls, t; DROP FUNCTION public.setval, public.concat")
+	restoreWhole(t, chain)
+	expect(t, conn, "SELECT count(*) FROM calls", "0")
+	expect(t, conn, "INSERT INTO t DEFAULT VALUES RETURNING id", "3")
 }

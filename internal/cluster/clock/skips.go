@@ -44,6 +44,26 @@ func (s skip) record() []clientv3.Op {
 	return []clientv3.Op{clientv3.OpPut(skipKey(s.to), fmt.Sprint(int64(s.from)))}
 }
 
+// coldStartKey has the time at which the last cold start began. It outlasts that start's skip.
+const coldStartKey = "clock/cold-start"
+
+// recordColdStart is record for the skip of a new term, which is zero unless that has started cold.
+func (s skip) recordColdStart() []clientv3.Op {
+	if s.to == 0 {
+		return nil
+	}
+	return append(s.record(), clientv3.OpPut(coldStartKey, fmt.Sprint(int64(s.to))))
+}
+
+// LastColdStart returns 0 if there has been none since the cluster was founded.
+func LastColdStart(ctx context.Context, kv clientv3.KV) (at base.Timestamp, _ error) {
+	reply, err := kv.Get(ctx, coldStartKey)
+	if err == nil && len(reply.Kvs) > 0 {
+		_, err = fmt.Sscanf(string(reply.Kvs[0].Value), "%d", &at)
+	}
+	return at, err
+}
+
 // LoadSkips returns all that precede a time which the caller has already.
 func LoadSkips(ctx context.Context, kv clientv3.KV) (skips Skips, _ error) {
 	reply, err := kv.Get(ctx, skipPrefix, clientv3.WithPrefix())

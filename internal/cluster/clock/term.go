@@ -111,7 +111,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 		c.mu.Lock()
 		stored = max(stored, o.nextLimit(rawtime.Now()))
 		c.mu.Unlock()
-		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(append(skipped.record(), raiseLimit(stored))...).Commit()
+		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(append(skipped.recordColdStart(), raiseLimit(stored))...).Commit()
 		if err != nil {
 			pause = retryInterval
 			continue

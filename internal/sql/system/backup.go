@@ -335,7 +335,7 @@ func (d *definitions) addRefreshes(schema *catalog.Schema) {
 	}
 	filled := slices.DeleteFunc(schema.Views(), func(t *catalog.Table) bool { return !needed[t.ID] })
 	for _, view := range filled {
-		d.add("refresh", view.FullName(), "REFRESH MATERIALIZED VIEW %s", schema.Qualified(view.FullName()))
+		d.add("refresh", view.FullName(), "%sREFRESH MATERIALIZED VIEW %s", d.usualSettings(), schema.Qualified(view.FullName()))
 	}
 	for _, view := range filled {
 		if view.Unpopulated {

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -81,7 +82,7 @@ func (d *definitions) addDefaultPrivileges() {
 func (d *definitions) addSettings() {
 	for _, role := range d.schema.Roles() {
 		for _, setting := range role.Settings {
-			who, items := expr.QuoteIdentifier(role.Name), []string{setting.Value}
+			who := expr.QuoteIdentifier(role.Name)
 			if role.Name == catalog.Everyone {
 				who = "ALL"
 			}
@@ -90,13 +91,39 @@ func (d *definitions) addSettings() {
 			} else if setting.Database != 0 {
 				continue
 			}
-			if setting.Name == "search_path" {
-				items, _ = syntax.SplitList(setting.Value) // it was checked when it was stored
-			}
-			for i := range items {
-				items[i] = literal(items[i])
-			}
-			d.add("option", nameOfRole(role), "ALTER ROLE %s SET %s = %s", who, expr.QuoteIdentifier(setting.Name), strings.Join(items, ", "))
+			d.add("option", nameOfRole(role), "ALTER ROLE %s SET %s", who, assignment(setting))
 		}
 	}
+}
+
+func assignment(setting catalog.Setting) string {
+	items := []string{setting.Value}
+	if setting.Name == "search_path" {
+		items, _ = syntax.SplitList(setting.Value) // it was checked when it was stored
+	}
+	for i := range items {
+		items[i] = literal(items[i])
+	}
+	return expr.QuoteIdentifier(setting.Name) + " = " + cmp.Or(strings.Join(items, ", "), "''")
+}
+
+// valueSettings can change what a query returns, as can an application's own.
+var valueSettings = []string{"timezone", "search_path", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output", "default_text_search_config"}
+
+// usualSettings returns what must go before a query, for it to give what it does in a new session of the database.
+func (d *definitions) usualSettings() (statements string) {
+	everyone := d.schema.Role(catalog.Everyone)
+	if everyone == nil {
+		return ""
+	}
+	for _, database := range []catalog.TableID{0, d.database.ID} {
+		for _, setting := range everyone.Settings {
+			name := strings.ToLower(setting.Name)
+			isOwn := strings.Contains(name, ".") && !strings.HasPrefix(name, "ledgerline.")
+			if setting.Database == database && (isOwn || slices.Contains(valueSettings, name)) {
+				statements += "SET LOCAL " + assignment(setting) + "; "
+			}
+		}
+	}
+	return statements
 }

@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
@@ -75,6 +76,10 @@ func (c Cluster) feedFunctions() []*expr.Func {
 		volatileFunction("ledgerline.last_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return asJSON(history.LastChanges(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
+		volatileFunction("ledgerline.last_cold_start", datum.Int8, func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
+			at, err := clock.LastColdStart(env.Context, c.Plane)
+			return integer(at), err
+		}),
 		volatileFunction("ledgerline.losses", datum.Int8, func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
 			return integer(schemaOf(env).Losses()), nil
 		}),

@@ -66,16 +66,19 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	for _, l := range c {
+	for i, l := range c {
 		if !l.isIncrement() {
 			needed = nil
 		}
 		needed, through = append(needed, l), timestampIn(l)
+		if moment == "" && i < len(c)-1 { // a link from a copy of the cluster may cover the same timestamp
+			continue
+		}
 		// Two links may differ a little about the wall clock, and that must leave no gap between them.
 		if through == l.Snapshot || l.isIncrement() && through < l.Snapshot && timestampIn(needed[0]) >= needed[0].Snapshot {
 			through = max(through, l.After)
 			if through < l.Snapshot {
-				if err := checkOneMoment(moment, timestampIn(needed[len(needed)-2]), through); err != nil {
+				if err := l.checkOneMoment(moment, timestampIn(needed[len(needed)-2]), through); err != nil {
 					return nil, 0, err
 				}
 			}
@@ -84,7 +87,7 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 	}
 	for i, l := range c { // a cut is dated by the clock of a later run, which may have shifted since
 		if l.Cut && l.After < timestampIn(c[i-1]) && timestampIn(c[i-1]) <= l.Snapshot {
-			if err := checkOneMoment(moment, timestampIn(c[i-1]), timestampIn(l)); err != nil {
+			if err := l.checkOneMoment(moment, timestampIn(c[i-1]), timestampIn(l)); err != nil {
 				return nil, 0, err
 			}
 		}
@@ -93,12 +96,13 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 }
 
 // maxClockShift is how far the two ends of an increment may disagree about the wall clock.
-const maxClockShift = 500 * time.Millisecond
+// That allows for drift. But a cold start shifts the time at once, and is allowed only the error of reading the two clocks.
+const maxClockShift, maxColdShift = 500 * time.Millisecond, 2 * time.Millisecond
 
 // checkOneMoment compares a time as counted from each end of an increment. The cluster's time leaps ahead when all
 // nodes restart, and a wall clock can be set. Nothing says whether that came before the moment or after it.
-func checkOneMoment(moment string, fromStart, fromEnd int64) error {
-	if shift := time.Duration(fromEnd - fromStart); shift.Abs() > maxClockShift {
+func (l link) checkOneMoment(moment string, fromStart, fromEnd int64) error {
+	if shift := time.Duration(fromEnd - fromStart); shift.Abs() > maxClockShift || shift.Abs() > maxColdShift && fromEnd < l.ColdStart {
 		return fmt.Errorf("the cluster's time has shifted by %v against the wall clock between the backups around %s, as when all nodes restart; "+
 			"give --at %d if that time was before the shift, or --at %d if it was after", shift.Round(time.Millisecond), moment, fromStart, fromEnd)
 	}

@@ -61,3 +61,18 @@ func TestATimeInACutIncrementBeforeALeapIsOfferedItsTimestamp(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeBeforeAColdStartAllowsNoShift(t *testing.T) {
+	const start, minute, shift = int64(time.Hour), int64(time.Minute), int64(200 * time.Millisecond)
+	noon := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	restarted := chain{
+		{manifest: &manifest{Snapshot: start, TakenAt: noon}},
+		{manifest: &manifest{After: start, ColdStart: start + 2*minute, Snapshot: start + 4*minute + shift, TakenAt: noon.Add(4 * time.Minute)}},
+	}
+	if _, _, err := restarted.upTo("2027-01-08T12:01:00Z"); err == nil || !strings.Contains(err.Error(), "--at 3660000000000 if that time was before") {
+		t.Errorf("before it: got %v", err)
+	}
+	if _, through, err := restarted.upTo("2027-01-08T12:03:00Z"); err != nil || through != start+3*minute+shift {
+		t.Errorf("after it: got %d and %v", through, err)
+	}
+}

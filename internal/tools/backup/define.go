@@ -135,9 +135,14 @@ func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
 			return err
 		}
 	}
+	prefix := entering.FindString(d.Statement)
+	call := setvalCall.FindStringSubmatch(d.Statement[len(prefix):])
+	if call != nil {
+		d.Statement = prefix + fmt.Sprintf(setval, call[1], call[2], call[3])
+	}
 	err := conn.PgConn().Exec(ctx, d.Statement).Close()
-	if call := setvalCall.FindStringSubmatch(d.Statement); call != nil && hasCode(err, pgerr.NumericValueOutOfRange) {
-		return conn.PgConn().Exec(ctx, fmt.Sprintf(setvalToLimit, call[1], call[2])).Close()
+	if call != nil && hasCode(err, pgerr.NumericValueOutOfRange) {
+		return conn.PgConn().Exec(ctx, prefix+fmt.Sprintf(setvalToLimit, call[1], call[2])).Close()
 	}
 	if !exists(err) && !hasCode(err, pgerr.ObjectInUse) {
 		return err

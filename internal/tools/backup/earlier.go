@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -40,6 +42,30 @@ func withoutSystemTypes(statement string) string {
 	})
 }
 
+var (
+	// shadowedEnum matches an enum whose name has become that of a built-in type, as an earlier release defined it.
+	shadowedEnum = regexp.MustCompile(`^CREATE TYPE public\."?(bit|varbit|tsvector|tsquery|regconfig)"? AS ENUM`)
+	typeOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"|(::|\n    (?:[a-z_]\w*|(?:"[^"]*")+) )(\w+|(?:"[^"]*")+)`)
+)
+
+// qualifyShadowedEnums gives those their schema, which an earlier release left out. It gave no table a Shape.
+func qualifyShadowedEnums(definitions []definition) {
+	if !slices.ContainsFunc(definitions, func(d definition) bool { return d.Kind == "table" && d.Shape == "" }) {
+		return
+	}
+	for _, d := range definitions {
+		name := shadowedEnum.FindStringSubmatch(d.Statement)
+		for i := 0; name != nil && i < len(definitions); i++ {
+			definitions[i].Statement = replaceOutsideQuotes(typeOrQuoted, definitions[i].Statement, func(groups []string) string {
+				if strings.Trim(groups[2], `"`) == name[1] {
+					return groups[1] + "public." + groups[2]
+				}
+				return groups[0]
+			})
+		}
+	}
+}
+
 var identityOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| (smallint|integer)( GENERATED [A-Z ]+ IDENTITY \((?:SEQUENCE NAME (?:\w+|(?:"[^"]*")+) )?)` +
 	`START WITH (-?\d+) INCREMENT BY (-?\d+) MINVALUE (-?\d+) MAXVALUE (-?\d+)`)
 
@@ -69,10 +95,13 @@ func replaceOutsideQuotes(pattern *regexp.Regexp, statement string, replace func
 	})
 }
 
-var setvalCall = regexp.MustCompile(`(?s)^SELECT setval\((.+), (-?\d+), \w+\)$`)
+var setvalCall = regexp.MustCompile(`(?s)^SELECT setval\((.+), (-?\d+), (\w+)\)$`)
+
+// setval is what runs for a setvalCall. Without its schema, a user's overload would run in its place, as the user who restores.
+const setval = "SELECT pg_catalog.setval(%s, %s, %s)"
 
 // setvalToLimit stands in for a setval beyond the limits of a sequence that an earlier release has narrowed. It leaves the sequence used up.
-const setvalToLimit = "SELECT setval(%[1]s, least(greatest(%[2]s, seqmin), seqmax), true) FROM pg_sequence WHERE seqrelid = %[1]s::regclass"
+const setvalToLimit = "SELECT pg_catalog.setval(%[1]s, least(greatest(%[2]s, seqmin), seqmax), true) FROM pg_sequence WHERE seqrelid = %[1]s::regclass"
 
 var zeroBasedField = regexp.MustCompile(`(?s)^COPY (.+), line \d+, column (.+): "\[0:\d+\]=\{`)
 

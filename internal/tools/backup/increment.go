@@ -27,7 +27,10 @@ import (
 
 const changesFile = "changes.zst"
 
-var errLostWrites = errors.New("the cluster has lost writes since the last backup")
+var (
+	errLostWrites   = errors.New("the cluster has lost writes since the last backup")
+	errOtherHistory = errors.New("the cluster has no record of the last backup")
+)
 
 // extend adds to the chain in a place, which may be empty.
 func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (chain, error) {
@@ -45,6 +48,8 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 			fmt.Fprintln(c.Progress, "The cluster no longer has the changes since the last backup, so this one is full.")
 		case errors.Is(err, errLostWrites):
 			fmt.Fprintln(c.Progress, "The last backup may have writes that the cluster has lost, so this one is full.")
+		case errors.Is(err, errOtherHistory):
+			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be of a copy of it, so this one is full.")
 		case err != nil || whole:
 			return links, err
 		default:
@@ -74,11 +79,20 @@ func awaitingSlot(err error) error {
 // takeIncrement stores the changes since a chain's end. whole says that they reach the present.
 func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
 	last := links[len(links)-1]
+	// A copy of a lone node has the cluster's id too, but each run moves only one slot. A plain backup makes none.
+	var own bool
+	const isAt = "SELECT coalesce((SELECT confirmed_flush_lsn::text = '%s' FROM pg_catalog.pg_replication_slots WHERE slot_name = '%s'), %t)"
+	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1), &own); err != nil || !own {
+		return nil, false, cmp.Or(err, errOtherHistory)
+	}
 	if err := c.holdChanges(ctx, links); err != nil {
 		return nil, false, err
 	}
 	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot}
 	if err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return c.takeSnapshot(ctx, conn, m, 0) }); err != nil {
+		return nil, false, err
+	}
+	if err := c.scan(ctx, "SELECT ledgerline.last_cold_start()", &m.ColdStart); err != nil {
 		return nil, false, err
 	}
 	if m.Losses != last.Losses {

@@ -85,7 +85,7 @@ func (r *restore) postpone(ctx context.Context, name string, statements ...strin
 }
 
 func (r *restore) record(ctx context.Context, conn *pgx.Conn, name string, statements []string) error {
-	_, err := conn.Exec(ctx, "INSERT INTO "+r.postponedTable()+" SELECT $1::text, s FROM unnest($2::text[]) AS s", name, statements)
+	_, err := conn.Exec(ctx, "INSERT INTO "+r.postponedTable()+" SELECT $1::text, s FROM pg_catalog.unnest($2::text[]) AS s", name, statements)
 	return err
 }
 

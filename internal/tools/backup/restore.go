@@ -64,6 +64,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	}
 	defer c.close()
 	r := &restore{cluster: c, manifest: links[0].manifest, files: links[0].files, increments: links[1:], through: through, marker: fmt.Sprint(markerPrefix, through)}
+	qualifyShadowedEnums(r.Definitions)
 	last, tables := links[len(links)-1], r.beforeRows()
 	definitions := last.Definitions // of which those before the rows are the same in all links
 	if through < last.Snapshot {

@@ -29,7 +29,7 @@ func (r *run) finish(ctx context.Context) (Summary, error) {
 	if err := r.once(atSwitch)(ctx); err != nil {
 		return Summary{}, err
 	}
-	statements, err := collect[struct{ Text string }](ctx, r.source, `SELECT format('SELECT format(''SELECT setval(%%L, %%s, %%L)'', %L, last_value, is_called) FROM %1$s', format('%I.%I', schemaname, sequencename))
+	statements, err := collect[struct{ Text string }](ctx, r.source, `SELECT pg_catalog.format('SELECT pg_catalog.format(''SELECT pg_catalog.setval(%%L, %%s, %%L)'', %L, last_value, is_called) FROM %1$s', pg_catalog.format('%I.%I', schemaname, sequencename))
 		FROM pg_sequences WHERE schemaname !~ '^pg_'`)
 	for i := 0; err == nil && i < len(statements); i++ {
 		var setval string

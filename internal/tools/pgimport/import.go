@@ -84,7 +84,7 @@ type table struct {
 	Rows        int64  // an estimate
 }
 
-const listTables = `SELECT c.oid, format('%I.%I', nspname, relname),
+const listTables = `SELECT c.oid, pg_catalog.format('%I.%I', nspname, relname),
 		relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate AND (relreplident = 'd' OR indisreplident)),
 		greatest(reltuples, 0)::int8
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace

@@ -305,7 +305,7 @@ func (o *outcome) deleteByKey(ctx context.Context, conn *pgx.Conn, columns row) 
 	return lines, nil
 }
 
-// deleteByValue is deleteByKey for a table that has none. It scans the table, deletes all copies of a row, and has the rest inserted again.
+// deleteByValue is deleteByKey for a table that has none. It scans the table, deletes more copies of a row than it must, and has the rest inserted again.
 func (o *outcome) deleteByValue(ctx context.Context, conn *pgx.Conn, columns row) (lines []string, err error) {
 	if columns == nil {
 		columns = row{"''"}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ const leadingElements = 256
 // fromCopy undoes those of COPY's escapes that a row does not have.
 var fromCopy = strings.NewReplacer(`\\`, `\\`, `\b`, "\b", `\f`, "\f", `\v`, "\v")
 
-// deleteLost deletes and returns all copies of the rows of which there are to be fewer, and maybe other rows too.
+// deleteLost deletes and returns the rows that are to go, and maybe others too.
 func (o *outcome) deleteLost(ctx context.Context, conn *pgx.Conn, columns row) ([]row, error) {
 	var lost []row
 	for line, gain := range o.gained {
@@ -32,7 +33,7 @@ func (o *outcome) deleteLost(ctx context.Context, conn *pgx.Conn, columns row) (
 	if _, err := conn.Exec(ctx, "SAVEPOINT matching"); err != nil {
 		return nil, err
 	}
-	deleted, err := o.deleteWhere(ctx, conn, concatenation(columns), textsOf(lost), columns)
+	deleted, err := o.deleteEnough(ctx, conn, columns, slices.Clone(lost))
 	if IsTooLarge(err) {
 		if _, err := conn.Exec(ctx, "ROLLBACK TO matching"); err != nil {
 			return nil, err
@@ -45,10 +46,46 @@ func (o *outcome) deleteLost(ctx context.Context, conn *pgx.Conn, columns row) (
 	return deleted, err
 }
 
+// deleteEnough leaves most of the copies that are to stay, since all of them may not fit a transaction.
+// No statement can name one of several equal rows, so a setting counts down how many more it may take.
+func (o *outcome) deleteEnough(ctx context.Context, conn *pgx.Conn, columns row, lost []row) (deleted []row, _ error) {
+	const allowed = "pg_catalog.current_setting('replay.allowed')::int"
+	owed := maps.Clone(o.gained)
+	for len(lost) > 0 {
+		limit, longest := 0, 1
+		for _, r := range lost {
+			line := r.line()
+			limit, longest = limit-owed[line], max(longest, len(line))
+		}
+		limit += min(batchBytes/longest, batchChanges)
+		if _, err := conn.Exec(ctx, fmt.Sprint("SET LOCAL replay.allowed = ", limit)); err != nil {
+			return nil, err
+		}
+		chosen := fmt.Sprintf("CASE WHEN %s IN (%s) THEN pg_catalog.set_config('replay.allowed', (%s - 1)::text, true)::int >= 0 END",
+			concatenation(columns), strings.Join(textsOf(lost), ","), allowed)
+		some, err := o.deleteWhere(ctx, conn, chosen, []string{"true"}, columns)
+		if err != nil {
+			return nil, err
+		}
+		if len(some) == 0 { // none matches, unless the server has run the statement twice
+			var left int
+			if err := conn.QueryRow(ctx, "SELECT "+allowed).Scan(&left); err != nil || left == limit {
+				return deleted, err
+			}
+		}
+		for _, r := range some {
+			owed[r.line()]++
+		}
+		deleted = append(deleted, some...)
+		lost = slices.DeleteFunc(lost, func(r row) bool { return owed[r.line()] >= 0 })
+	}
+	return deleted, nil
+}
+
 func concatenation(expressions row) string {
 	var calls []string
 	for some := range slices.Chunk(expressions, maxArguments) {
-		calls = append(calls, "concat("+strings.Join(some, ", ")+")")
+		calls = append(calls, "pg_catalog.concat("+strings.Join(some, ", ")+")")
 	}
 	return strings.Join(calls, " || ")
 }
@@ -71,7 +108,7 @@ func (o *outcome) deleteByLeadingElements(ctx context.Context, conn *pgx.Conn, c
 	}
 	for i, field := range described.Fields {
 		var name string
-		if err := conn.QueryRow(ctx, "SELECT format_type($1, NULL)", field.DataTypeOID).Scan(&name); err != nil {
+		if err := conn.QueryRow(ctx, "SELECT pg_catalog.format_type($1, NULL)", field.DataTypeOID).Scan(&name); err != nil {
 			return nil, err
 		}
 		if strings.HasSuffix(name, "[]") {
