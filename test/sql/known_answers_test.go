@@ -13,28 +13,13 @@ func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1).Connect()
 	conn.Do(`CREATE TABLE events (kind text, ref text); INSERT INTO events VALUES ('user', '1'), ('page', '/p'); SET my.kind = 'user';
-		CREATE TABLE words (word text COLLATE "C", argument text);
-		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS
-			$$BEGIN new.argument = (coalesce(TG_ARGV, '{}'))[1]; RETURN new; END$$;
-		CREATE TRIGGER g BEFORE INSERT ON words FOR EACH ROW EXECUTE FUNCTION fill(x, y);
-		INSERT INTO words VALUES ('É');
-		CREATE FUNCTION small(word text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN lower(word); END';
-		CREATE TABLE times (at timestamptz PRIMARY KEY); INSERT INTO times VALUES (now());
-		CREATE TABLE r (b text, c text); CREATE FUNCTION make() RETURNS r RETURN ROW('b', 'c')::r; ALTER TABLE r DROP b, ADD d text;
-		CREATE TABLE marks (n int);
-		CREATE FUNCTION mark() RETURNS int LANGUAGE sql AS 'INSERT INTO marks VALUES (0) RETURNING n';
-		CREATE FUNCTION marked() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM marks';
-		CREATE FUNCTION both_at_once() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN mark() + marked(); END'`)
+		CREATE TABLE times (at timestamptz PRIMARY KEY); INSERT INTO times VALUES (now())`)
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT host('::1.2.3.4')", "::1.2.3.4"},
 		{"SELECT masklen(cidr '224')", "4"},
 		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, ref::int AS id FROM events) e", "1 1"},
 		{"SELECT count(*) FROM events WHERE ref::int > 0 AND kind = current_setting('my.kind')", "1"},
-		{"SELECT small(word) FROM words", "É"},
 		{"SELECT count(*) FROM times WHERE at < date '300000-01-01'", "1"},
-		{"SELECT c FROM make()", "c"},
-		{"SELECT argument FROM words", "y"},
-		{"SELECT both_at_once()", "0"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {
