@@ -11,6 +11,6 @@ Subject: SQL, values and keys.
 No order of the routines suits all callers. So a statement is now made under `ledgerline.unseen_routines`, which hides the overloads that it does not use.
 Only a superuser may set that, and no role can have it as a default: it would redirect a definer's calls by itself.
 
-**Open.** `pg_dump` still has the body as a string. All defaults and checks of one table share one statement, so an overload that one of them calls is visible to the others.
+[3080](3080-dumps-keep-their-calls.md) deals with `pg_dump`, and with the defaults and checks of one table.
 
 **The test** is `TestARestoredPolymorphicCallCannotBeRedirected`.

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
@@ -112,7 +113,7 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 	if err != nil {
 		return outcome, err
 	}
-	if p := statement.plan; p == nil || p.expression == nil || p.needs.readsUnseen && s.block.locks.phase == onlyDDL {
+	if p := statement.plan; p == nil || p.expression == nil || p.needs.readsUnseen && s.block.locks.phase == onlyDDL || s.calls.needSnapshot(p) {
 		return s.runNested(env.Context, statement, args, visit)
 	}
 	// A mere expression needs neither a snapshot nor the time.
@@ -126,6 +127,75 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 		_, err = visit(statement.Columns, []datum.Datum{value})
 	}
 	return plpgsql.Outcome{Columns: statement.Columns, Rows: 1, Counted: true}, err
+}
+
+// needSnapshot reports whether a mere expression must fix what a STABLE routine sees before it calls any. That routine
+// may be one of its own, or the one that it stands in.
+func (c *callStack) needSnapshot(p *genericPlan) bool {
+	has := func(volatility expr.Volatility) bool {
+		return slices.ContainsFunc(p.Routines, func(t *catalog.Table) bool { return t.Routine.Volatility == volatility })
+	}
+	if c.view != nil {
+		return c.view.statement == nil && has(expr.Volatile)
+	}
+	calls := 0
+	return has(expr.Stable) && p.expression.Contains(func(e *expr.Expr) bool {
+		if e.Op == expr.Call && e.Func.Routine != 0 {
+			calls++
+		}
+		return calls > 1
+	})
+}
+
+// mayUndoCaller reports whether a nested statement may change the rows of a table that its caller writes.
+func (s *Session) mayUndoCaller(nested *genericPlan) bool {
+	if nested == nil || nested.needs.runsRoutines {
+		return true
+	}
+	return slices.ContainsFunc(nested.needs.locks, func(l tablelock.Lock) bool { return l.Mode == tablelock.RowExclusive && s.isWriting(l.Table) })
+}
+
+// isWriting reports whether a running statement writes a table.
+func (s *Session) isWriting(id catalog.TableID) bool {
+	return slices.ContainsFunc(s.running, func(p *Portal) bool {
+		return p.target.plan != nil && slices.Contains(p.target.plan.needs.locks, tablelock.Lock{Table: id, Mode: tablelock.RowExclusive})
+	})
+}
+
+// dispatchNested fails a DROP that has cascaded to a constraint by which a running statement goes on judging its rows.
+// checkNestable has refused those that name the table.
+func (s *Session) dispatchNested(ctx context.Context, p *Portal) (Tag, error) {
+	if p.target.query.tree.GetDropStmt().GetBehavior() != pg.DropBehavior_DROP_CASCADE {
+		return s.dispatch(ctx, p, 0)
+	}
+	before, err := s.planner.schema(ctx)
+	if err != nil {
+		return Tag{}, err
+	}
+	tag, err := s.dispatch(ctx, p, 0)
+	if err != nil {
+		return tag, err
+	}
+	after, err := s.planner.schema(ctx)
+	if err != nil {
+		return tag, err
+	}
+	for _, was := range before.Tables() {
+		if is := after.TableByID(was.ID); is != nil && is != was && s.isWriting(was.ID) && countConstraints(is) < countConstraints(was) {
+			return tag, pgerr.Unsupported("dropping a constraint of %q in a function, while its caller writes that table,", was.Name)
+		}
+	}
+	return tag, nil
+}
+
+func countConstraints(t *catalog.Table) int {
+	count := len(t.Checks) + len(t.ForeignKeys) + len(t.Indexes)
+	for _, column := range t.Columns {
+		if column.NotNull && !column.Dropped {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Session) runNested(ctx context.Context, statement *Statement, args []datum.Datum, visit plpgsql.Visitor) (plpgsql.Outcome, error) {
@@ -142,6 +212,11 @@ func (s *Session) runNested(ctx context.Context, statement *Statement, args []da
 	}
 	txn, outer, client := s.block.transaction(false), s.block.statement, s.client
 	if outer != nil {
+		if s.mayUndoCaller(statement.plan) {
+			if err := outer.CheckInserted(ctx); err != nil {
+				return plpgsql.Outcome{}, err
+			}
+		}
 		defer outer.Interrupt()()
 	}
 	var p Portal
@@ -153,7 +228,7 @@ func (s *Session) runNested(ctx context.Context, statement *Statement, args []da
 		p.close()
 		s.block.statement, s.client, s.running = outer, client, s.running[:len(s.running)-1]
 	}()
-	tag, err := s.dispatch(ctx, &p, 0)
+	tag, err := s.dispatchNested(ctx, &p)
 	if errors.Is(err, errEnough) {
 		err = results.failure
 		if err == nil && p.run.Statement != nil {

@@ -61,7 +61,7 @@ func (v *variables) Call(env *expr.Env, call *expr.RoutineCall, args []datum.Dat
 		return err
 	}
 	r := object.Routine
-	run := plpgsql.Call{Result: plpgsql.Type{Scalar: call.Columns[0].Type}, IsSet: r.Set, Emit: emit}
+	run := plpgsql.Call{Result: plpgsql.Type{Scalar: call.Columns[0].Type}, IsSet: r.Set, Collation: call.Collation, Emit: emit}
 	if call.IsRow {
 		run.Result = plpgsql.Type{IsRow: true, Fields: call.Columns}
 	}

@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/ddl"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 )
 
@@ -19,6 +20,8 @@ type sightings struct {
 	first *catalog.Schema
 	seen  map[catalog.TableID]*catalog.Table // each as it was first used
 	meant []catalog.Meaning                  // by its plans
+
+	filling []catalog.TableID // the materialized views that running statements are filling
 }
 
 func (s *sightings) forget() {
@@ -26,10 +29,23 @@ func (s *sightings) forget() {
 	clear(s.seen)
 }
 
+// fill keeps routines from reading the materialized view that a plan fills, if any, until done is called. Its old rows are gone by then.
+func (s *sightings) fill(p *plan.Plan) (done func()) {
+	before := len(s.filling)
+	for _, use := range p.Uses {
+		if use.Table != nil && use.Table.Materialized != nil && use.Access&logical.Inserts != 0 {
+			s.filling = append(s.filling, use.Table.ID)
+		}
+	}
+	return func() { s.filling = s.filling[:before] }
+}
+
 // addPlan is add for all that a plan uses.
 func (s *sightings) addPlan(schema *catalog.Schema, p *plan.Plan) (err error) {
 	for _, use := range p.Uses {
-		if use.Table != nil {
+		if use.Table != nil && slices.Contains(s.filling, use.Table.ID) {
+			return pgerr.Unsupported("reading the materialized view %q in a function that its REFRESH calls", use.Table.Name)
+		} else if use.Table != nil {
 			err = cmp.Or(err, s.add(schema, use.Table.ID))
 		}
 		err = cmp.Or(err, s.addMeaning(schema.Published(), schema.Published().MeaningOf(use.StoredID(), use.Via == nil)))

@@ -248,10 +248,12 @@ func (s *Session) drain(ctx context.Context, p *Portal) (count int64, err error)
 	f, txn := &firing{session: s, env: &p.run.Env}, s.block.txn
 	txn.SetTriggers(f)
 	defer txn.SetTriggers(nil)
+	defer s.calls.used.fill(p.choice.Plan)()
 	if err = f.begin(p.choice.Plan); err == nil {
 		count, err = p.run.Drain(ctx)
 	}
 	if err == nil {
+		txn.SetTriggers(nil) // it has written and checked its rows
 		err = f.finish()
 	}
 	return count, err

@@ -15,6 +15,7 @@ import (
 	"ledgerline/internal/sql/replication"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/sql/system"
+	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -142,8 +143,16 @@ func (s *Session) resolveExecute(ctx context.Context, p *Portal) error {
 		return pgerr.New(pgerr.SyntaxError, "wrong number of parameters for prepared statement %q", execute.Name).
 			WithDetail("Expected %d parameters but got %d.", len(target.Parameters), len(execute.Params))
 	}
+	var before table.Savepoint
+	if s.block.txn != nil {
+		before = s.block.txn.Savepoint()
+	}
 	if p.args, err = s.evalArguments(ctx, execute.Params, target.Parameters); err != nil {
 		return err
+	}
+	// In PostgreSQL the statement's snapshot is older than those writes.
+	if s.block.txn != nil && s.block.txn.WroteSince(before) && target.plan != nil && len(target.plan.Sources())+len(target.plan.Routines) > 0 {
+		return pgerr.Unsupported("a function that writes, in an argument of an EXECUTE that reads,").WithHint("Call it in a statement of its own.")
 	}
 	if p.argumentBytes() > preparedAllowance { // they were computed, so no message's memory covers them
 		if err := s.portals.charge(p); err != nil {
@@ -180,7 +189,10 @@ func (s *Session) evalArguments(ctx context.Context, list []*pg.Node, types []da
 		if t.Kind.IsReg() { // the statement looks the name up, as it does one that a client has sent
 			t.Kind = datum.Text
 		}
-		if exprs[i], err = binder.Assign(n, nil, bind.Clause{Name: "EXECUTE parameters"}, "$"+strconv.Itoa(i+1), t); err != nil {
+		if exprs[i], err = s.bindArgument(env, binder, n); err != nil {
+			return nil, err
+		}
+		if exprs[i], err = binder.AssignExpr(exprs[i], "$"+strconv.Itoa(i+1), t); err != nil {
 			return nil, err
 		}
 		if t != types[i] {
@@ -188,6 +200,38 @@ func (s *Session) evalArguments(ctx context.Context, list []*pg.Node, types []da
 		}
 	}
 	return args, env.EvalRow(args, exprs, nil, new(int))
+}
+
+// bindArgument binds one of EXECUTE. One that may call a routine is computed at once, by a query of its own.
+func (s *Session) bindArgument(env *expr.Env, binder *bind.Binder, n *pg.Node) (*expr.Expr, error) {
+	schema, err := s.planner.schema(env.Context)
+	if err != nil {
+		return nil, err
+	}
+	isRoutine := func(call *pg.FuncCall) bool {
+		return len(s.settings.Planner.Routines(schema).Find(bind.RelationName(call.Funcname))) > 0
+	}
+	if n.GetAConst() != nil || !syntax.Contains(n, isRoutine) || syntax.Contains(n, func(*pg.SubLink) bool { return true }) {
+		return binder.Untyped(n, nil, bind.Clause{Name: "EXECUTE parameters"})
+	}
+	values := syntax.Select(n) // as VALUES it can have no aggregate and no set
+	values.GetSelectStmt().TargetList, values.GetSelectStmt().ValuesLists = nil, []*pg.Node{pg.MakeListNode([]*pg.Node{n})}
+	statement, err := s.describe(env.Context, &query{tree: values})
+	if err != nil {
+		return nil, err
+	} else if len(statement.Parameters) > 0 {
+		return nil, pgerr.New(pgerr.UndefinedParameter, "there is no parameter $%d", len(statement.Parameters))
+	}
+	if s.calls.env == nil {
+		s.block.statement = nil // it has ended
+	}
+	restrictedBy, countsAs, value := s.restrictedBy, s.countsAs, datum.Null
+	defer func() { s.restrictedBy, s.countsAs = restrictedBy, countsAs }()
+	_, err = s.runNested(env.Context, statement, nil, func(_ []expr.Field, row []datum.Datum) (bool, error) {
+		value = row[0].Clone()
+		return true, env.Reserve(value.Size())
+	})
+	return expr.NewConst(value, statement.Columns[0].Type), err
 }
 
 func deallocate(statements *statementSet, statement *pg.DeallocateStmt) (command string, err error) {

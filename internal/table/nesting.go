@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -22,6 +23,7 @@ type nesting struct {
 	interrupted []*Statement
 	spans       []positions // of the writes of the statements that have interrupted others, in order
 	triggers    Triggers    // of the statement that is running
+	checked     int         // likewise: the position up to which CheckInserted has looked
 }
 
 // positions are those of some writes, without the last.
@@ -63,7 +65,7 @@ func (t *Txn) AllowNesting() {
 }
 
 // SetTriggers holds for the running statement, until it is called with nil.
-func (t *Txn) SetTriggers(triggers Triggers) { t.nesting.triggers = triggers }
+func (t *Txn) SetTriggers(triggers Triggers) { t.nesting.triggers, t.nesting.checked = triggers, 0 }
 
 // Triggers returns those of the running statement. They are nil if it expects no table to have any.
 func (s *Statement) Triggers() Triggers { return s.txn.nesting.triggers }
@@ -88,6 +90,7 @@ func (s *Statement) Sibling(ctx context.Context) (*Statement, error) {
 func (s *Statement) Interrupt() (resume func()) {
 	t, n := s.txn, &s.txn.nesting
 	release, env, zone, triggers, from := s.KeepSnapshot(), t.eval.env, t.eval.zone, n.triggers, t.buffer.Len()
+	checked := n.checked
 	if !s.interrupted {
 		s.interrupted, s.followed = true, len(t.used.followed)
 	}
@@ -96,12 +99,48 @@ func (s *Statement) Interrupt() (resume func()) {
 		t.readAt(s.snapshot)
 		release()
 		t.eval.env, t.eval.zone = env, zone
-		n.interrupted, n.triggers = n.interrupted[:len(n.interrupted)-1], triggers
+		n.interrupted, n.triggers, n.checked = n.interrupted[:len(n.interrupted)-1], triggers, checked
 		n.truncate(from)
 		if to := t.buffer.Len(); to > from {
 			n.spans = append(n.spans, positions{from, to})
 		}
 	}
+}
+
+// CheckInserted fails if a row that the statement has inserted so far is a duplicate. It comes before a nested statement
+// that may delete or change either of the two rows, after which Finish would see none. Updates are left to Finish,
+// since they may pass through a duplicate. So are deferrable keys.
+func (s *Statement) CheckInserted(ctx context.Context) (err error) {
+	b, n := &s.txn.buffer, &s.txn.nesting
+	if n.triggers == nil { // it does not write
+		return nil
+	}
+	var keys []uniqueKey
+	err = s.checkResumed()
+	for i := max(s.start, n.checked); i < b.Len() && err == nil; i++ {
+		w := b.At(i)
+		definition := s.schema.TableByID(w.Table.ID)
+		isInsert := w.Base == nil
+		if w.Previous() != writeset.None {
+			isInsert = b.At(w.Previous()).Row == nil
+		}
+		if isInsert && w.Row != nil && !w.Superseded() && !n.made(i) && definition != nil {
+			keys, err = s.appendUniqueKeys(ctx, keys, withoutDeferrable(s.txn.db.compile(definition)), w)
+		}
+		if err == nil && (len(keys) >= maxUniqueKeys || len(keys) > 0 && i == b.Len()-1) {
+			err, keys = s.requireFree(ctx, keys), keys[:0]
+		}
+	}
+	if err == nil {
+		n.checked = b.Len()
+	}
+	return err
+}
+
+func withoutDeferrable(table *codec.Table) *codec.Table {
+	immediate := *table
+	immediate.Secondary = slices.DeleteFunc(slices.Clone(table.Secondary), func(index *codec.Index) bool { return index.Deferrable })
+	return &immediate
 }
 
 // truncate forgets the writes from a position on.

@@ -29,6 +29,22 @@ func TestARestoredPolymorphicCallCannotBeRedirected(t *testing.T) {
 	app.Fails(pgerr.InsufficientPrivilege, "SET ledgerline.unseen_routines = 'f'")
 }
 
+func TestARestoreKeepsApartTheOverloadsOfOneTable(t *testing.T) {
+	t.Parallel()
+	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	conn := c.Node(1).Connect()
+	conn.Do(`CREATE FUNCTION f(anyelement) RETURNS text LANGUAGE sql AS $$SELECT 'old'$$; CREATE FUNCTION ok(bigint) RETURNS bool IMMUTABLE RETURN $1 > 0;
+		CREATE TABLE t (n int CHECK (ok(n)), m int, early text DEFAULT f(1), late text); CREATE VIEW v AS SELECT count(early) FROM t;
+		CREATE FUNCTION f(int) RETURNS text RETURN 'new'; CREATE FUNCTION ok(int) RETURNS bool IMMUTABLE RETURN $1 < 0; CREATE FUNCTION count(text) RETURNS int RETURN 0;
+		ALTER TABLE t ALTER late SET DEFAULT f(1), ADD CHECK (ok(m)); INSERT INTO t VALUES (1, -1)`)
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t CASCADE; DROP FUNCTION f(int), f(anyelement), ok(int), ok(bigint), public.count(text)")
+	restoreWhole(t, options(c, dir))
+	expect(t, conn, "INSERT INTO t VALUES (1, -1) RETURNING early, late, (TABLE v)", "old|new|1")
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO t VALUES (-1, -1)")
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO t VALUES (1, 1)")
+}
+
 func TestDefinitionsThatNeedFunctionsAreRestoredWhole(t *testing.T) {
 	t.Parallel()
 	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()

@@ -9,6 +9,7 @@
 package bind
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -123,6 +124,10 @@ type Queries interface {
 	// Call binds a call of a window function or of a function that returns a set.
 	// For any other call it returns nil.
 	Call(n *pg.FuncCall, s Scope, c Clause) (*expr.Expr, error)
+	// SetSignatures returns those of the built-in functions that return sets and have the name of a call.
+	SetSignatures(*pg.FuncCall) []*expr.Func
+	// OnDemand keeps the subqueries in e that have effects from running before a row needs them.
+	OnDemand(e *expr.Expr)
 	// RoutineSet takes a call in a select list of a routine that returns a set.
 	RoutineSet(*RoutineCall) (*expr.Expr, error)
 }
@@ -160,8 +165,12 @@ func (b *Binder) Typed(n *pg.Node, s Scope, c Clause, t datum.Type) (*expr.Expr,
 // Common binds nodes and gives them all one type, as a column of VALUES has.
 func (b *Binder) Common(nodes []*pg.Node, s Scope, c Clause) ([]*expr.Expr, error) {
 	list, err := clauseBinder{b, s, c}.bindAll(nodes)
-	if err == nil {
-		_, err = b.Unify(list, c.Name)
+	if err != nil {
+		return nil, err
+	}
+	t, err := b.Unify(list, c.Name)
+	for i := 0; i < len(list) && IsShifted(t); i++ {
+		list[i] = &expr.Expr{Op: expr.Cast, Type: t, Args: []*expr.Expr{list[i]}}
 	}
 	return list, err
 }
@@ -187,6 +196,9 @@ func (b *Binder) AssignExpr(e *expr.Expr, column string, t datum.Type) (*expr.Ex
 	if expr.CoercionOf(e.Type, t) > expr.Assignment {
 		return nil, pgerr.New(pgerr.DatatypeMismatch, `column "%s" is of type %s but expression is of type %s`,
 			column, t.Base(), e.Type.Base()).WithHint("You will need to rewrite or cast the expression.")
+	}
+	if IsShifted(e.Type) && t.Array {
+		return nil, ErrShifted
 	}
 	return b.coerce(e, t, expr.Assignment)
 }
@@ -244,7 +256,7 @@ func (s clauseBinder) bind(n *pg.Node) (*expr.Expr, error) {
 	e, err := s.dispatch(n)
 	s.depth--
 	if err == nil {
-		err = s.checkVersion(e.Type, e.Func)
+		err = cmp.Or(s.checkVersion(e.Type, e.Func), checkBeginAlike(e))
 	}
 	if err != nil {
 		return nil, atNode(err, n)

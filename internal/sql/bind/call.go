@@ -13,10 +13,12 @@ import (
 
 func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 	name := BuiltinName(n.Funcname)
-	switch {
+	switch isRoutine, err := s.MeansRoutine(n, s.scope, s.clause); {
 	case n.AggWithinGroup:
 		return nil, pgerr.Unsupported("WITHIN GROUP")
-	case len(s.Overloads(n)) > 0 && expr.AggregateSignatures(name) == nil && expr.SetFunctions(name) == nil:
+	case err != nil:
+		return nil, err
+	case isRoutine:
 		return s.routineCall(name, n)
 	case n.FuncVariadic:
 		return nil, pgerr.Unsupported("VARIADIC")
@@ -182,6 +184,7 @@ func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a
 		return a, err
 	}
 	a.Filter, err = s.Condition(n.AggFilter, scope, Clause{Name: "FILTER"})
+	b.onDemand(a.Exprs()...)
 	return a, err
 }
 

@@ -79,6 +79,10 @@ func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.
 		return b.coerceToReg(e, t, place)
 	case t.IsVector() && e.Type.Is(datum.Unknown):
 		return b.resolveVector(e, t)
+	case IsShifted(e.Type) && e.Type.Base() == t.Base():
+		return e, nil
+	case IsShifted(e.Type) && t.Array && place != expr.Implicit, e.Type == datum.UncertainArray && !t.Array:
+		return nil, ErrShifted
 	case e.Type.ZeroBased() && e.Type.Base() == t && place == expr.Explicit:
 		t = t.AsZeroBasedArray()
 	}
@@ -206,5 +210,6 @@ func (b *Binder) Unify(list []*expr.Expr, construct string) (datum.Type, error) 
 	if !ok {
 		return common, pgerr.New(pgerr.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, conflicting)
 	}
-	return common, b.coerceAll(list, common, expr.Implicit)
+	result, err := likeOneOf(common, list)
+	return result, cmp.Or(err, b.coerceAll(list, common, expr.Implicit))
 }

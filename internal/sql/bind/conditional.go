@@ -70,6 +70,11 @@ func (s clauseBinder) ofOneType(e expr.Expr, construct string, args []*pg.Node) 
 	}
 	if err == nil && e.Op != expr.Coalesce {
 		err = s.RefuseRecords(construct, e.Args...)
+	} else if err == nil {
+		s.onDemand(e.Args[1:]...)
+		if s.hasElements(e.Args[0]) && IsShifted(e.Type) {
+			e.Type = e.Args[0].Type
+		}
 	}
 	return &e, err
 }
@@ -111,6 +116,7 @@ func (s clauseBinder) cases(n *pg.CaseExpr) (_ *expr.Expr, err error) {
 		e.Args = append(e.Args, test, results[i+1])
 	}
 	e.Args = append(e.Args, results[0])
+	s.onDemand(e.Args[1:]...)
 	return e, err
 }
 
@@ -139,4 +145,11 @@ func (b *Binder) makeSwitch(e, value *expr.Expr, tests []*expr.Expr) error {
 		}
 	}
 	return nil
+}
+
+// onDemand is told of the operands that may never be needed.
+func (b *Binder) onDemand(operands ...*expr.Expr) {
+	for i := 0; i < len(operands) && b.Queries != nil; i++ {
+		b.Queries.OnDemand(operands[i])
+	}
 }

@@ -190,7 +190,9 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	}
 	e := expr.NewCall(f, args...)
 	e.Type = instantiate(f.Result, element, datum.Type{})
-	return e, b.checkVersion(e.Type, f)
+	var err error
+	e.Type, err = b.typeWithBounds(e, types)
+	return e, cmp.Or(err, b.checkVersion(e.Type, f))
 }
 
 // unresolved returns the error for a call that fits no overload, or several.

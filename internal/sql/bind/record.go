@@ -53,7 +53,7 @@ func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b.noteRecord(e, b.FieldsOf(fields[position].Merged)), nil
+	return b.noteRecord(b.withCollation(e, fields[position].Collation), b.FieldsOf(fields[position].Merged)), nil
 }
 
 // overRecord returns an expression of the fields of a record, which it computes once. That is NULL if the record is.

@@ -168,7 +168,54 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		b.OnRoutine(n, c.object)
 	}
 	call, err := b.complete(c, best[0], args, n.Location)
+	if err == nil {
+		call.Collation, err = s.collationOfCall(n, args)
+	}
 	return call, nil, err
+}
+
+// collationOfCall returns the one that a routine gets from its arguments.
+func (s clauseBinder) collationOfCall(n *pg.FuncCall, args []*expr.Expr) (string, error) {
+	ofLeaf := s.collationOfLeaf
+	if s.Queries == nil {
+		ofLeaf = s.scope.collationOfSlot
+	}
+	var written, inherited string
+	for i, arg := range n.Args {
+		if s.FieldsOf(args[i]) == nil {
+			written = cmp.Or(written, writtenCollation(cmp.Or(arg.GetNamedArgExpr().GetArg(), arg)))
+			inherited = cmp.Or(inherited, s.collationOf(args[i:i+1], ofLeaf))
+		}
+	}
+	switch {
+	case written == "":
+		return inherited, nil
+	case s.Queries == nil && s.Functions == nil && s.inlining == nil && (written == "default") != (inherited == ""): // the definition would be printed without it
+		return "", pgerr.Unsupported("COLLATE in an argument of a user-defined function in %s", s.clause.Name)
+	case written == "default":
+		return "", nil
+	}
+	return "C", nil
+}
+
+// MeansRoutine reports whether a call is left to ResolveRoutine. That knows of no built-in aggregates and sets, so
+// for a name that they share, the arguments are bound on trial.
+func (b *Binder) MeansRoutine(n *pg.FuncCall, scope Scope, clause Clause) (bool, error) {
+	if len(b.Overloads(n)) == 0 {
+		return false, nil
+	}
+	others := expr.AggregateSignatures(BuiltinName(n.Funcname))
+	if others == nil && b.Queries != nil {
+		others = b.Queries.SetSignatures(n)
+	}
+	if others == nil {
+		return true, nil
+	}
+	call, _, err := b.ResolveRoutine(n, others, scope, clause)
+	if pgerr.Is(err, pgerr.FeatureNotSupported) { // an aggregate takes more, such as the whole row of an outer join
+		return false, nil
+	}
+	return call != nil, err
 }
 
 // complete converts the arguments, puts them in order, and adds the defaults.
@@ -186,6 +233,8 @@ func (b *Binder) complete(c candidate, f *expr.Func, args []*expr.Expr, location
 			value, err = b.defaultOf(p, t)
 		case c.packs && p.Mode == catalog.Variadic:
 			value, err = &expr.Expr{Op: expr.Array, Type: t, Args: args[at:]}, b.coerceAll(args[at:], t.Elem(), expr.Implicit)
+		case IsShifted(args[at].Type) && t.Kind != datum.Text:
+			err = ErrShifted
 		default:
 			value, err = b.coerce(args[at], t, expr.Implicit)
 		}
@@ -193,7 +242,11 @@ func (b *Binder) complete(c candidate, f *expr.Func, args []*expr.Expr, location
 			return nil, err
 		}
 		if p.IsInput() {
-			call.Values, call.Args = append(call.Values, value), append(call.Args, typeOf(p.Type))
+			t := typeOf(p.Type)
+			if IsShifted(value.Type) {
+				t = value.Type
+			}
+			call.Values, call.Args = append(call.Values, value), append(call.Args, t)
 		}
 	}
 	switch outputs := r.Outputs(); {
@@ -224,7 +277,7 @@ func RowFields(schema *catalog.Schema, id catalog.TableID) (fields []expr.Field,
 	}
 	for _, column := range t.Columns {
 		if !column.Hidden {
-			fields = append(fields, expr.Field{Name: column.Name, Type: column.Type})
+			fields = append(fields, expr.Field{Name: column.Name, Type: column.Type, Collation: column.Collation})
 		}
 	}
 	return fields, nil
@@ -278,7 +331,7 @@ func (s clauseBinder) routineCall(name string, n *pg.FuncCall) (*expr.Expr, erro
 			WithDetail("A user-defined function can stand there only if it is IMMUTABLE, and just returns one immutable expression of its arguments.")
 	}
 	// Even an immutable one needs a session, which planning lacks.
-	f := &expr.Func{Name: r.Name, Routine: call.ID, Args: call.Args, Result: result, Volatility: max(r.Volatility, expr.Stable), TakesNulls: !r.Strict}
+	f := &expr.Func{Name: r.Name, Routine: call.ID, Collation: call.Collation, Args: call.Args, Result: result, Volatility: max(r.Volatility, expr.Stable), TakesNulls: !r.Strict}
 	resolved := call.RoutineCall
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) { return resolved.Value(env, &args, 0) }
 	if !call.IsRow {
@@ -294,7 +347,7 @@ var ErrUnknownRecord = pgerr.New(pgerr.SyntaxError, `a column definition list is
 // ColumnsOf describes the fields of a record.
 func ColumnsOf(fields []expr.Field) (columns []Column) {
 	for _, field := range fields {
-		columns = append(columns, Column{Name: field.Name, Type: field.Type})
+		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation})
 	}
 	return columns
 }
@@ -320,7 +373,7 @@ func (b *Binder) Callees(t *catalog.Table) (called []catalog.TableID, _ error) {
 func (b *Binder) inline(call *RoutineCall) (*expr.Expr, error) {
 	r := call.Routine
 	cannotRepeat := func(e *expr.Expr) bool {
-		return e.Size() > maxInlined || e.Volatility() == expr.Volatile || e.Contains(func(part *expr.Expr) bool { return part.Op == expr.Subquery })
+		return e.Size() > maxInlined || IsShifted(e.Type) || e.Volatility() == expr.Volatile || e.Contains(func(part *expr.Expr) bool { return part.Op == expr.Subquery })
 	}
 	if r.Inline == "" || slices.Contains(b.inlining, call.ID) || slices.ContainsFunc(call.Values, cannotRepeat) {
 		return nil, nil
@@ -328,7 +381,7 @@ func (b *Binder) inline(call *RoutineCall) (*expr.Expr, error) {
 	variables := new(Variables)
 	for i, p := range r.Inputs() {
 		for _, name := range []string{p.Name, "$" + strconv.Itoa(i+1)} {
-			variables.List = append(variables.List, Variable{Label: r.Name, Name: name, Type: call.Args[i]})
+			variables.List = append(variables.List, Variable{Label: r.Name, Name: name, Type: call.Args[i], Collation: call.Collation})
 		}
 	}
 	inner := Binder{

@@ -40,7 +40,7 @@ type Column struct {
 	Name    string
 	Type    datum.Type
 	NotNull bool // unless its relation is Nullable
-	// Collation is read only in the definition of a table or an index. A query has it in ColumnInfo.
+	// Collation is read only in the definition of a table or an index, and in a field of a record. A query has it in ColumnInfo.
 	Collation string
 	// Slot is the column's ID in a query. In the definition of a table or an index it is
 	// the column's position in the row.

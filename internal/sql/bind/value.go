@@ -203,6 +203,8 @@ func (s clauseBinder) subscript(n *pg.A_Indirection) (*expr.Expr, error) {
 		return nil, pgerr.New(pgerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", array.Type.Base())
 	case len(n.Indirection) > 1:
 		return nil, datum.ErrManyDimensions
+	case array.Type == datum.UncertainArray && (indices.Lidx != nil || indices.Uidx != nil):
+		return nil, ErrShifted
 	case indices.IsSlice:
 		return s.slice(array, indices)
 	}

@@ -36,6 +36,7 @@ type Variable struct {
 	Type        datum.Type
 	IsRow       bool
 	Fields      []expr.Field // nil for a record that has not been assigned
+	Collation   string
 }
 
 // Types returns those of the parameters.
@@ -65,7 +66,7 @@ func (v *Variables) AppendKey(key []byte) []byte {
 	key = append(key, 0)
 	for _, variable := range v.List {
 		key = append(append(key, variable.Label...), 0)
-		key = appendField(key, expr.Field{Name: variable.Name, Type: variable.Type, Fields: variable.Fields}) // only a row has no type
+		key = appendField(key, expr.Field{Name: variable.Name, Type: variable.Type, Fields: variable.Fields, Collation: variable.Collation}) // only a row has no type
 	}
 	return key
 }
@@ -108,14 +109,18 @@ func (p place) isWholeRow() bool { return p.IsRow && (len(p.rest) == 0 || p.rest
 
 func (b *Binder) fieldsAt(p place) (columns []Column) {
 	for i, field := range p.Fields {
-		columns = append(columns, Column{Name: field.Name, Type: field.Type, Merged: b.fieldAt(p, i)})
+		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation, Merged: b.fieldAt(p, i)})
 	}
 	return columns
 }
 
 func (b *Binder) fieldAt(p place, i int) *expr.Expr {
-	e := b.withFields(b.typedParam(p.param+1+i), p.Fields[i].Fields)
-	if name := p.Fields[i].Collation; name != "" {
+	return b.withCollation(b.withFields(b.typedParam(p.param+1+i), p.Fields[i].Fields), p.Fields[i].Collation)
+}
+
+// withCollation notes that of a new node, if it is of strings.
+func (b *Binder) withCollation(e *expr.Expr, name string) *expr.Expr {
+	if name != "" && e.Type.Elem().IsString() {
 		if b.collated == nil {
 			b.collated = map[*expr.Expr]string{}
 		}
@@ -127,7 +132,7 @@ func (b *Binder) fieldAt(p place, i int) *expr.Expr {
 func (b *Binder) variable(p place) (*expr.Expr, error) {
 	switch {
 	case !p.IsRow:
-		return b.typedParam(p.param), nil
+		return b.withCollation(b.typedParam(p.param), p.Collation), nil
 	case p.isWholeRow():
 		row := b.record(b.fieldsAt(p), b.typedParam(p.param))
 		if b.collated != nil {

@@ -25,6 +25,9 @@ func (a *alterer) addNewColumn(def *pg.ColumnDef, ifNotExists bool) error {
 	if _, taken := t.Column(def.Colname); taken {
 		return a.skipIf(ifNotExists, pgerr.DuplicateColumn, errColumnExists(t, def.Colname))
 	}
+	if err := a.checkNotBuiltByPosition(t); err != nil {
+		return err
+	}
 	if err := a.addColumn(def); err != nil {
 		return bind.At(err, def.Location)
 	}
@@ -49,6 +52,9 @@ func (a *alterer) dropColumn(slot int, command *pg.AlterTableCmd) error {
 		return err
 	}
 	t, cascade := a.table, cascades(command.Behavior)
+	if err := a.checkNotBuiltByPosition(t); err != nil {
+		return err
+	}
 	if err := a.beforeDropColumn(t, slot, cascade); err != nil {
 		return err
 	}

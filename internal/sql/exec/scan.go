@@ -58,6 +58,10 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 	if err := x.reserveKeys(s.request.Ranges); err != nil {
 		return nil, err
 	}
+	if node.Search == nil && x.mayWriteInSubquery(node.Filter) {
+		s.filterLate(node)
+		return s, nil
+	}
 	if s.request.Filter, err = node.Filter.Fold(&x.Env); err != nil {
 		return s, s.putOff(node, err, true)
 	}
@@ -94,10 +98,22 @@ func (s *scanner) putOff(node *plan.Scan, failure error, mayFilterLate bool) err
 	if !mayFilterLate || !logical.HasSubquery(node.Where) && !node.Where.Contains(isOuter) {
 		return failure
 	}
+	s.filterLate(node)
+	return nil
+}
+
+// filterLate has the gateway apply the scan's conditions to each row.
+func (s *scanner) filterLate(node *plan.Scan) {
 	columns := slices.Concat(node.Columns, node.Where.Columns())
 	slices.Sort(columns)
-	s.late, s.request.Columns = node.Where, slices.Compact(columns)
-	return nil
+	s.late, s.request.Columns, s.node = node.Where, slices.Compact(columns), nil
+}
+
+// mayWriteInSubquery reports whether to fold a filter could run a volatile routine that no row needs.
+func (x *Execution) mayWriteInSubquery(filter *expr.Expr) bool {
+	top := x.top().plan
+	return len(top.Routines) > 0 && len(filter.Columns()) > 0 &&
+		filter.Contains(func(e *expr.Expr) bool { return e.Op == expr.Subquery && top.Subplans[e.Index].Of.HasEffects })
 }
 
 func isCausedByValue(err error) bool {

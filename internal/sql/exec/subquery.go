@@ -59,7 +59,7 @@ func (x *Execution) Subquery(e *expr.Expr, args []datum.Datum) (datum.Datum, err
 	}
 	s.key = datum.AppendValues(s.key[:0], args)
 	// The later fields of a row come from the same run as its first, even if it is volatile.
-	if result, ok := s.results[string(s.key)]; ok && (e.Func.Volatility != expr.Volatile || field > 0) {
+	if result, ok := s.results[string(s.key)]; ok && (e.Func.Volatility != expr.Volatile || field > 0 || len(s.Of.Free) == 0) {
 		return result[field], nil
 	}
 	compared := len(args) - len(s.Params)

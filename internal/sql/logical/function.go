@@ -335,6 +335,7 @@ func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Resu
 			b.binder.Inherit(ids[0], call.Args...)
 			if call.Routine != 0 {
 				b.binder.SetFields(ids[0], column.Fields)
+				b.binder.Columns[ids[0]].Collation = cmp.Or(column.Collation, b.binder.Columns[ids[0]].Collation)
 			}
 			ids = ids[1:]
 		}
@@ -347,8 +348,11 @@ func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Resu
 // and unnest of several arrays stands for a call on each.
 func (b *Builder) callsInFrom(n *pg.Node, definitions []*pg.Node, lateral bind.Scope) (calls []Call, err error) {
 	clause, name := bind.Clause{Name: "functions in FROM"}, functionName(n.GetFuncCall())
+	isRoutine, err := b.binder.MeansRoutine(n.GetFuncCall(), lateral, clause)
 	switch _, returnsRecord := recordFunctions[name]; {
-	case !returnsRecord && !b.returnsSet(name) && len(b.binder.Overloads(n.GetFuncCall())) > 0:
+	case err != nil:
+		return nil, err
+	case isRoutine:
 		return b.routineInFrom(n.GetFuncCall(), definitions, lateral, clause)
 	case returnsRecord != (len(definitions) > 0):
 		return nil, bind.ErrUnknownRecord

@@ -63,6 +63,33 @@ func (b *Builder) routineInFrom(n *pg.FuncCall, definitions []*pg.Node, lateral 
 	return []Call{routineRows(call)}, err
 }
 
+// SetSignatures implements bind.Queries.
+func (b *Builder) SetSignatures(n *pg.FuncCall) []*expr.Func {
+	name := functionName(n)
+	taking := func(args ...datum.Type) []*expr.Func { return []*expr.Func{{Name: name, Args: args}} }
+	switch kind, returnsRecord := recordFunctions[name]; {
+	case returnsRecord:
+		return taking(kind.Type())
+	case name == "generate_series":
+		return seriesSignatures
+	case name == "generate_subscripts":
+		return taking(expr.AnyArray, datum.Int4.Type())
+	case name == "unnest" && len(n.Args) > 1:
+		return taking(slices.Repeat([]datum.Type{expr.AnyType}, len(n.Args))...)
+	case name == "unnest":
+		return taking(expr.AnyArray)
+	case b.catalog.Set(name) != nil:
+		return taking(b.catalog.Set(name).Args...)
+	}
+	return expr.SetFunctions(name)
+}
+
+// IsBuiltinSet reports whether a built-in function that returns a set has a name.
+func IsBuiltinSet(name string) bool {
+	_, returnsRecord := recordFunctions[name]
+	return returnsRecord || new(Builder).builtinSet(name) != nil
+}
+
 // RoutineSet implements bind.Queries.
 func (b *Builder) RoutineSet(call *bind.RoutineCall) (*expr.Expr, error) {
 	if call.Columns == nil {

@@ -110,6 +110,8 @@ func (b *Builder) commonColumns(operation string, left, right Result) ([]Column,
 		pair := []*expr.Expr{expr.NewConst(datum.Null, left.Columns[i].Type), expr.NewConst(datum.Null, right.Columns[i].Type)}
 		if columns[i].Type, err = b.binder.Unify(pair, operation); err != nil {
 			return nil, err
+		} else if bind.IsShifted(columns[i].Type) && left.Columns[i].Type != right.Columns[i].Type {
+			columns[i].Type = datum.UncertainArray
 		}
 	}
 	return columns, nil

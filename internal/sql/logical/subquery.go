@@ -154,6 +154,19 @@ func (b *Builder) addSubquery(sub *Subquery, t datum.Type, compared []*expr.Expr
 	return &expr.Expr{Op: expr.Subquery, Type: t, Index: len(b.Subqueries) - 1, Func: f, Args: append(compared, b.columns(d.Free)...)}
 }
 
+// OnDemand implements bind.Queries. A volatile subquery is not folded into a constant when a scan begins. It still runs only once.
+func (b *Builder) OnDemand(e *expr.Expr) {
+	if len(b.Subqueries) == 0 {
+		return
+	}
+	e.Walk(func(part *expr.Expr) bool {
+		if part.Op == expr.Subquery && b.Subqueries[part.Index].HasEffects {
+			part.Func.Volatility = expr.Volatile
+		}
+		return true
+	})
+}
+
 // quantified builds left op ANY (subquery), or ALL, or IN.
 func (b *Builder) quantified(n *pg.SubLink, left []*expr.Expr, sub *Subquery) (_ *expr.Expr, err error) {
 	switch {

@@ -88,11 +88,12 @@ func (p *planner) noteRecords(result logical.Result) error {
 	describe = func(fields []bind.Column) (described []Column) {
 		count += len(fields)
 		for i := 0; i < len(fields) && count <= maxNestedFields; i++ {
-			described = append(described, Column{Name: fields[i].Name, Type: fields[i].Type, Fields: describe(p.binder.FieldsOf(fields[i].Merged))})
+			described = append(described, Column{Name: fields[i].Name, Type: fields[i].Type, Collation: fields[i].Collation, Fields: describe(p.binder.FieldsOf(fields[i].Merged))})
 		}
 		return described
 	}
 	for i := range p.plan.Columns {
+		p.plan.Columns[i].Collation = p.binder.Columns[result.IDs[i]].Collation
 		if fields := p.binder.Columns[result.IDs[i]].Fields; fields != nil {
 			p.plan.Columns[i].Fields = describe(fields)
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -154,6 +155,8 @@ func (f *frame) printed(q *Query) (string, error) {
 	switch value, err := f.value(q); {
 	case err != nil || value.isNull():
 		return "<NULL>", err
+	case value.Scalar == datum.UncertainArray:
+		return "", bind.ErrShifted
 	case value.IsRow:
 		return expr.FormatRecord(f.env, value.Fields, value.Row).Text(), nil
 	default:

@@ -48,6 +48,8 @@ type Type struct {
 	IsRow  bool
 	Fields []expr.Field
 	Of     uint32 // the table or composite type that a declaration has named
+
+	Collation string // of a variable that is no row
 }
 
 // A Value is a datum, or the fields of a row. A row that is nil is NULL.
@@ -76,6 +78,7 @@ type Call struct {
 	Arguments []Argument
 	Result    Type
 	IsSet     bool
+	Collation string // of its arguments, and of the variables that have no other
 	// Emit takes the result, or each row of a set. A row that is NULL as a whole is nil.
 	Emit func(row []datum.Datum) error
 }

@@ -36,6 +36,7 @@ func (p *Program) Run(host Host, call Call) error {
 	f := &frame{Call: call, program: p, host: host, env: host.Env()}
 	defer f.forget(0)
 	for _, arg := range call.Arguments {
+		arg.Type.Collation = call.Collation
 		v := f.declare(p.name, arg.Name, arg.Type)
 		if err := f.set(v, arg.Value); err != nil {
 			return err

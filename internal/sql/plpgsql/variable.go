@@ -81,7 +81,9 @@ func (f *frame) typeOf(d *declaration) (Type, error) {
 	case d.typeName == "":
 		return Type{IsRow: true}, nil
 	case !d.likeColumn:
-		return f.host.Type(d.typeName)
+		t, err := f.host.Type(d.typeName)
+		t.Collation = f.Collation
+		return t, err
 	}
 	names, err := syntax.SplitName(d.typeName)
 	if err != nil {
@@ -101,7 +103,7 @@ func (f *frame) typeOf(d *declaration) (Type, error) {
 	if at := row.fieldNamed(names[last]); at >= 0 && row.Fields[at].Fields != nil {
 		return Type{IsRow: true, Fields: row.Fields[at].Fields}, nil
 	} else if at >= 0 {
-		return Type{Scalar: row.Fields[at].Type}, nil
+		return Type{Scalar: row.Fields[at].Type, Collation: row.Fields[at].Collation}, nil
 	}
 	return Type{}, bind.ErrNoField(names[last-1], names[last])
 }
@@ -166,7 +168,7 @@ func (f *frame) set(v variable, value Value) (err error) {
 		t.Fields = nil
 	} else if t.Scalar.ZeroBased() || value.Scalar.ZeroBased() { // where an array begins is part of its type here, and not of its value
 		t.Scalar = t.Scalar.Base()
-		if value.Scalar.Base() == t.Scalar {
+		if value.Scalar.Base() == t.Scalar && (value.Scalar.IsVector() || value.Datum.Len() > 0) {
 			t.Scalar = value.Scalar
 		}
 	}
@@ -245,6 +247,8 @@ func (f *frame) scalar(v Value, to datum.Type) (datum.Datum, error) {
 		return datum.Null, nil
 	case v.IsRow:
 		return f.scalar(Scalar(datum.Text, expr.FormatRecord(f.env, v.Fields, v.Row)), to)
+	case bind.IsShifted(v.Scalar) && v.Scalar != to && v.Datum.Len() > 0 && (to.Array || v.Scalar == datum.UncertainArray):
+		return datum.Null, bind.ErrShifted
 	case v.Scalar.Same(to), v.Scalar.Base() == to:
 		return v.Datum, nil
 	}
@@ -263,7 +267,7 @@ type arguments struct {
 }
 
 func (a *arguments) add(label, name string, v Value) {
-	a.List = append(a.List, bind.Variable{Label: label, Name: name, Type: v.Scalar, IsRow: v.IsRow, Fields: v.Fields})
+	a.List = append(a.List, bind.Variable{Label: label, Name: name, Type: v.Scalar, IsRow: v.IsRow, Fields: v.Fields, Collation: v.Collation})
 	if !v.IsRow {
 		a.values = append(a.values, v.Datum)
 		return

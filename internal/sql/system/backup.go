@@ -67,6 +67,7 @@ type definitions struct {
 	schema   *catalog.Schema // with only that database
 	database *catalog.Table
 	apart    []catalog.NamedSequence // see addTables
+	later    []func()                // see setApart
 	routineOrder
 	hasRivals bool
 }
@@ -245,17 +246,22 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 			}
 		}
 		own := catalog.Table{Columns: created.Columns, Checks: created.Checks, Indexes: slices.DeleteFunc(slices.Clone(t.Indexes), func(ix *catalog.Index) bool { return !ix.Constraint })}
-		d.add("table", t.FullName(), "%s%s", d.forCopies(own.RoutineUses()), created.Definition(schema))
+		uses := own.RoutineUses()
+		d.setApart(created, uses)
+		d.add("table", t.FullName(), "%s%s", d.forCopies(uses), created.Definition(schema))
 	}
 	return apart
 }
 
 // addLateDefaults adds those that need another table to exist, since the tables are made in any order.
 func (d *definitions) addLateDefaults(schema *catalog.Schema) {
+	for _, add := range d.later {
+		add()
+	}
 	for _, t := range ordinaryTables(schema) {
 		for _, column := range t.Columns {
 			if !column.Hidden && drawsFromIdentity(schema, column.Default) {
-				d.add("option", t.FullName(), "ALTER TABLE %s ALTER %s SET DEFAULT (%s)", schema.Qualified(t.FullName()), expr.QuoteIdentifier(column.Name), schema.WithNames(column.Default, schema.Spelled).SQL(nil))
+				d.add("option", t.FullName(), "%sALTER TABLE %s ALTER %s SET DEFAULT (%s)", d.withoutOverloads(catalog.CallsOf(column.Default)), schema.Qualified(t.FullName()), expr.QuoteIdentifier(column.Name), schema.WithNames(column.Default, schema.Spelled).SQL(nil))
 			}
 		}
 	}

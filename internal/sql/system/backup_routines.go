@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/expr"
 )
@@ -94,10 +95,41 @@ func (d *definitions) forCopies(uses []catalog.TableID) string {
 	return "SET LOCAL search_path = public, " + strings.Join(path, ", ") + "; " + d.withoutOverloads(uses)
 }
 
+// setApart takes from a table each default and check that must not see an overload which another part of the table
+// uses. addLateDefaults adds them, each by a statement of its own.
+func (d *definitions) setApart(t *catalog.Table, uses []catalog.TableID) {
+	seesRival := func(e *expr.Expr) bool {
+		own := catalog.CallsOf(e)
+		return slices.ContainsFunc(d.routinesAmong(own), func(called *catalog.Table) bool {
+			return slices.ContainsFunc(d.schema.Overloads(called.Routine.Name), func(other *catalog.Table) bool {
+				return slices.Contains(uses, other.ID) && !slices.Contains(own, other.ID)
+			})
+		})
+	}
+	add := func(kind string, name catalog.Name, e *expr.Expr, command string) {
+		d.later = append(d.later, func() {
+			d.add(kind, name, "%sALTER TABLE %s %s", d.forCopies(catalog.CallsOf(e)), d.schema.Qualified(t.FullName()), command)
+		})
+	}
+	for slot, column := range t.Columns {
+		if !column.Hidden && seesRival(column.Default) {
+			add("option", t.FullName(), column.Default, fmt.Sprintf("ALTER %s SET DEFAULT (%s)", expr.QuoteIdentifier(column.Name), d.schema.WithNames(column.Default, d.schema.Spelled).SQL(nil)))
+			t.Columns[slot].Default = nil
+		}
+	}
+	for _, check := range t.Checks {
+		if check.State == catalog.Valid && seesRival(check.Expr) {
+			add("constraint", t.Sibling(check.Name), check.Expr, "ADD CONSTRAINT "+expr.QuoteIdentifier(check.Name)+" "+check.Definition(t))
+		}
+	}
+	t.Checks = slices.DeleteFunc(t.Checks, func(check catalog.Check) bool { return check.State == catalog.Valid && seesRival(check.Expr) })
+}
+
 // hasRivals reports whether some routine has the name of a built-in function.
 func hasRivals(schema *catalog.Schema, system *plan.System) bool {
 	return slices.ContainsFunc(schema.Routines(), func(t *catalog.Table) bool {
-		return expr.Builtins(t.Routine.Name) != nil || system.Functions[t.Routine.Name] != nil
+		name := t.Routine.Name
+		return expr.Builtins(name) != nil || system.Functions[name] != nil || expr.AggregateSignatures(name) != nil || logical.IsBuiltinSet(name)
 	})
 }
 

@@ -65,7 +65,11 @@ func appendReg(dst []byte, d Datum) []byte {
 const (
 	vectorMod    = -1
 	zeroBasedMod = -2
+	uncertainMod = -3
 )
+
+// UncertainArray is the type of an expression whose arrays may begin at 0 or at 1. Nothing that would tell may be done with it.
+var UncertainArray = Type{Kind: Text, Array: true, Mod: uncertainMod}
 
 // The vector types, in which pg_index lists the columns of an index.
 var (

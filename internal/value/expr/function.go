@@ -36,6 +36,7 @@ type Func struct {
 	Volatility Volatility
 	TakesNulls bool   // otherwise a NULL argument gives NULL, without a call
 	Routine    uint32 // its id in the catalog, if a user has defined it
+	Collation  string // of a call of that routine
 	Eval       func(env *Env, args Args) (datum.Datum, error)
 
 	// These are set if it is built in.

@@ -88,7 +88,7 @@ func (e *Expr) callsSame(other *Expr) bool {
 	case f == g || f == nil || g == nil:
 		return f == g
 	case f.Routine != 0:
-		return f.Routine == g.Routine
+		return f.Routine == g.Routine && f.Collation == g.Collation
 	case f.revisedTo(wire.Newest) != g.revisedTo(wire.Newest):
 		return false
 	case f.Since < g.Since:

@@ -21,6 +21,8 @@ type RoutineCall struct {
 	Args    []datum.Type // of all its inputs
 	Columns []Field      // of its result
 	IsRow   bool         // the result is a row, even if it has one column
+	// Collation is that of its arguments, which the routine's parameters and variables take.
+	Collation string
 }
 
 // A Field is a column of a row or of a result.
@@ -29,7 +31,7 @@ type Field struct {
 	Type datum.Type
 	// Fields is set if the value is itself a row. Its Type is then text.
 	Fields []Field
-	// Collation is that of its column, in a trigger's rows.
+	// Collation is empty for the default one.
 	Collation string
 }
 

@@ -161,8 +161,7 @@ var definitionFunctions = []function{
 
 	// There is no object of the kinds that these describe, and PostgreSQL gives NULL for an OID that is not of one.
 	{"pg_get_ruledef(oid, ?bool) text", constant(nil)},
-	{`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
-		pg_get_function_sqlbody(oid) text`, constant(nil)},
+	{`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid) text`, constant(nil)},
 	{"pg_partition_root(regclass) regclass", constant(nil)},
 	{"pg_get_replica_identity_index(regclass) regclass", replicaIdentityIndex},
 	{"pg_relation_is_publishable(regclass) bool", isPublishable},

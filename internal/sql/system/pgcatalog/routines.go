@@ -8,6 +8,8 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -131,7 +133,12 @@ var routineFunctions = []function{
 	{"pg_get_function_result(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
 		return choose[any](t.Routine.Procedure, nil, c.schema.Returns(t.Routine, c.namer))
 	}, ofProcedure(func(p *procedure) []datum.Type { return p.result }))},
-	{"pg_get_functiondef(oid) text", ofRoutine(func(c call, t *catalog.Table) any { return c.schema.RoutineDefinition(t, c.schema.FullNamer) }, constant(nil))},
+	{"pg_get_functiondef(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
+		return choose(c.showsReturn(t), c.schema.BoundDefinition, c.schema.RoutineDefinition)(t, c.schema.FullNamer)
+	}, constant(nil))},
+	{"pg_get_function_sqlbody(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
+		return choose[any](c.showsReturn(t), "RETURN "+strings.TrimPrefix(t.Routine.Body, "SELECT "), nil)
+	}, constant(nil))},
 	{"pg_function_is_visible(oid) bool", ofRoutine(func(c call, t *catalog.Table) any { return c.schema.Find(c.path, "", "", t.Name) == t.FullName() }, constant(true))},
 	{"pg_get_triggerdef(oid, ?bool) text", func(c call) (any, error) {
 		if found := c.triggersByOID[c.oid(0)]; found.Trigger != nil {
@@ -196,18 +203,65 @@ func (s *snapshot) fillTriggerInformation(w *writer) {
 	}
 }
 
+// neededByBody returns what must exist before a RETURN body can be bound.
+func (s *snapshot) neededByBody(t *catalog.Table) []catalog.TableID {
+	if t.Routine == nil || !t.Routine.Bound {
+		return nil
+	}
+	ids := slices.Clone(t.Routine.BodyUses)
+	if tree, err := syntax.ParseStored(strings.TrimPrefix(t.Routine.Body, "SELECT ")); err == nil {
+		logical.NameVisitor{Schema: s.schema, Path: s.schema.HomeOf(t), Visit: func(name catalog.Name) string {
+			if found, ok := s.schema.Sequence(name); ok && found.InColumn() {
+				ids = append(ids, found.Record.ID, catalog.TableID(found.Sequence.ID))
+			} else if named := s.schema.Object(name); named != nil {
+				ids = append(ids, named.ID)
+			} else { // an index, which a dump has after all routines
+				ids = append(ids, t.ID)
+			}
+			return ""
+		}}.Walk(tree)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// showsReturn reports whether a dump has a routine's body as RETURN. That matters only if it calls a routine, for a string
+// could call another. One that needs itself can be loaded only as a string.
+func (s *snapshot) showsReturn(t *catalog.Table) bool {
+	seen := map[catalog.TableID]bool{}
+	for left := s.neededByBody(t); len(left) > 0; left = left[1:] {
+		next := s.schema.ObjectByID(left[0])
+		if next == nil || seen[next.ID] {
+			continue
+		}
+		seen[next.ID] = true
+		left = append(append(left, next.RoutineUses()...), s.neededByBody(next)...)
+		for i := 0; next.Query() != nil && i < len(next.Query().Relations); i++ {
+			left = append(left, next.Query().Relations[i].ID)
+		}
+	}
+	return !seen[t.ID] && slices.ContainsFunc(t.Routine.BodyUses, func(id catalog.TableID) bool {
+		return seen[id] && s.schema.ObjectByID(id).Routine != nil
+	})
+}
+
 // addRoutineDependencies adds what pg_dump needs to put routines in order.
 func (s *snapshot) addRoutineDependencies(add func(...any)) {
 	needs := func(class, oid uint32, ids []catalog.TableID) {
 		for _, id := range ids {
 			if t := s.schema.ObjectByID(id); t != nil {
 				add(class, oid, 0, choose(t.Routine != nil, procedureClass, choose(t.Enum != nil || t.Composite, typeClass, relationClass)), uint32(id), 0, normalDependency)
+			} else if s.byOID[uint32(id)] != nil { // a column's sequence
+				add(class, oid, 0, relationClass, uint32(id), 0, normalDependency)
 			}
 		}
 	}
 	for _, t := range s.routines() {
 		add(procedureClass, uint32(t.ID), 0, namespaceClass, namespaceOf(t.Namespace), 0, normalDependency)
-		needs(procedureClass, uint32(t.ID), t.Routine.Uses()) // a dump has every body as a string, which needs nothing
+		needs(procedureClass, uint32(t.ID), t.Routine.Uses())
+		if s.showsReturn(t) { // a string needs nothing
+			needs(procedureClass, uint32(t.ID), s.neededByBody(t))
+		}
 	}
 	for _, t := range s.triggers {
 		add(triggerClass, t.ID, 0, relationClass, t.of.oid, 0, automaticDependency)
