@@ -18,3 +18,5 @@ The drop of a unique index now leaves a record, unless one like it stays, as in 
 Test: `TestAUniqueValueIsGivenUpBeforeItIsTaken`.
 
 A second check found that a consumer which was behind stopped at a swap from before the unique index was made. The history has no record of an index's making, so the reader judged by it. It now passes over an index that became readable later, unless a `REINDEX` made it.
+
+[3000](3000-the-unique-keys-of-a-commits-time.md) has since replaced that rule and the record, and [3001](3001-a-circle-stopped-the-feed.md) the error.

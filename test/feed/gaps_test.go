@@ -82,11 +82,13 @@ func TestAUniqueValueIsGivenUpBeforeItIsTaken(t *testing.T) {
 	conn.Do("UPDATE lax SET u = 3 - u")
 	c.expect(conn, "update lax 1|2, update lax 2|1")
 
+	whole := subscribe(t, conn, "whole", "FOR TABLE t WITH (publish = 'insert, update, delete')")
 	conn.Do("UPDATE t SET v = -v WHERE id > 2; UPDATE t SET v = 7 + v WHERE id > 2")
-	c.expectFailure(pgerr.NotInPrerequisiteState)
-	conn.Do("ALTER PUBLICATION p SET (publish = 'insert, update, delete')")
-	c.start(n)
-	c.expect(conn, "delete t 3|NULL|NULL, delete t 4|NULL|NULL, insert t 3|5|4, insert t 4|3|3")
+	c.expect(conn, "update t 3|5|4, update t 4|3|3")
+	whole.start(n)
+	whole.expect(conn, "delete t 3|NULL|NULL, delete t 4|NULL|NULL, insert t 3|5|4, insert t 4|3|3")
+	conn.Do("UPDATE t SET u = 9, v = 9 WHERE id = 4; UPDATE t SET u = 3, v = 3 WHERE id = 3; UPDATE t SET v = 4 WHERE id = 4")
+	c.expect(conn, "update t 4|9|4, update t 3|3|3") // a circle in v leaves the order of u
 
 	late := subscribe(t, conn, "late", "FOR TABLE once")
 	conn.Do("UPDATE once SET u = 3 WHERE id = 2; UPDATE once SET u = 2 WHERE id = 1")

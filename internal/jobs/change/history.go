@@ -46,6 +46,9 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 		}
 		records = append(records, r)
 	}
+	for _, old := range edit.LostKeys(p.schema) {
+		records = append(records, history.Record{At: now, Object: old, ReservedAt: pending[old.ID].ReservedAt, LostKeys: true})
+	}
 	if len(records) == 0 || p.Plane.Version() < wire.V6 {
 		return nil
 	}

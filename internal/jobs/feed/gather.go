@@ -66,9 +66,10 @@ type period struct {
 	shards  []base.ShardID
 	through base.Timestamp
 
-	tables    map[base.IndexID]published // by primary index
-	refilled  map[base.IndexID]published // likewise, but as they are after the period, for the rows that are sent at its end
-	truncated []*catalog.Table           // at its end
+	tables    map[base.IndexID]published   // by primary index
+	refilled  map[base.IndexID]published   // likewise, but as they are after the period, for the rows that are sent at its end
+	truncated []*catalog.Table             // at its end
+	keys      map[base.IndexID][]uniqueKey // of tables
 
 	mu     sync.Mutex // guards the rest while it is gathered
 	sorter *extsort.Sorter
@@ -99,11 +100,15 @@ func (p *period) close() {
 
 // include adds a table to p.tables or p.refilled, and returns its primary index.
 func (p *period) include(in map[base.IndexID]published, schema *catalog.Schema, t *catalog.Table) base.IndexID {
+	in[t.Primary().ID] = published{p.compile(t), schema, p.selected.operationsOn(schema, t)}
+	return t.Primary().ID
+}
+
+func (p *period) compile(t *catalog.Table) *codec.Table {
 	if p.compiled[t] == nil {
 		p.compiled[t] = codec.NewTable(t)
 	}
-	in[t.Primary().ID] = published{p.compiled[t], schema, p.selected.operationsOn(schema, t)}
-	return t.Primary().ID
+	return p.compiled[t]
 }
 
 // gather fills the sorter. following is the catalog just after the period.
@@ -113,6 +118,7 @@ func (p *period) gather(ctx context.Context, following *catalog.Schema) error {
 			p.include(p.tables, p.past.Schema, t)
 		}
 	}
+	p.findKeys()
 	if err := p.fetch(ctx, slices.Collect(maps.Keys(p.tables)), shard.FromLog, p.addChange); err != nil || following == p.past.Schema {
 		return err
 	}

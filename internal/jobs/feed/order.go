@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
@@ -93,33 +91,6 @@ func (p *period) onlyFills(c *shard.Change) bool {
 	return slices.Equal(known[0], known[1])
 }
 
-// uniqueValues returns the hashes of the values that an update gives up, and of those that it takes.
-func (p *period) uniqueValues(c *shard.Change) (freed, taken []uint64) {
-	for _, index := range p.tables[c.Index].Secondary {
-		if !index.Unique || index.Hidden || index.Deferrable && !p.canDisplace(c) { // a deferrable one takes any order
-			continue
-		}
-		if index.ReadableAt > c.Time && index.LockedAs == 0 && !p.canDisplace(c) { // the history has no record of an index's making
-			continue
-		}
-		deriver := index.BorrowDeriver()
-		appendHash := func(hashes []uint64, row []byte) []uint64 {
-			entry, indexed, err := deriver.Derive(p.env, c.Key, row)
-			if err != nil || !indexed || entry.UniqueLen == 0 { // after an error, the index is younger than the row
-				return hashes
-			}
-			return append(hashes, xxhash.Sum64(entry.Key[:entry.UniqueLen])+uint64(index.ID))
-		}
-		if !deriver.SameInputs(c.Before, c.After) {
-			if before, after := appendHash(nil, c.Before), appendHash(nil, c.After); !slices.Equal(before, after) {
-				freed, taken = append(freed, before...), append(taken, after...)
-			}
-		}
-		deriver.Return()
-	}
-	return freed, taken
-}
-
 // A delivery passes a period's changes to a sink.
 type delivery struct {
 	*period
@@ -181,11 +152,12 @@ func (d *delivery) take(in phase, c *shard.Change) error {
 		return d.send(in, c)
 	case d.canDisplace(c):
 		_, taken := d.uniqueValues(c)
-		for _, hash := range taken {
-			d.taken[hash] = true
+		for _, value := range taken {
+			d.taken[value.hash] = true
 		}
 	default:
-		d.handover.announce(d.uniqueValues(c))
+		freed, taken := d.uniqueValues(c)
+		d.handover.announce(d.keys[c.Index], freed, taken)
 	}
 	return nil
 }
@@ -241,5 +213,5 @@ func (d *delivery) isDisplaced(c *shard.Change) bool {
 		return false
 	}
 	freed, _ := d.uniqueValues(c)
-	return slices.ContainsFunc(freed, func(hash uint64) bool { return d.taken[hash] })
+	return slices.ContainsFunc(freed, func(value uniqueValue) bool { return d.taken[value.hash] })
 }

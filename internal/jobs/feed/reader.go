@@ -49,6 +49,7 @@ type Reader struct {
 	publications []string
 	span         time.Duration // of the next period
 	covered      coverages
+	hasWarned    bool // of a circle of unique values
 
 	horizon  base.Timestamp  // a time that has passed, up to which present and its history describe all rows
 	present  *catalog.Schema // the newest version after that

@@ -13,30 +13,43 @@ import (
 
 // This file has what package history needs of the catalog.
 
-// Outdated returns the definitions in the schema before an edit, of the objects that the edit drops, makes read otherwise, gives other checks, or takes a unique index from.
+// Outdated returns the definitions in the schema before an edit, of the objects that the edit drops, makes read otherwise, or gives other checks.
 // Temporary ones are left out. They have only what it takes to read them.
 func (e *Edit) Outdated(before *Schema) (outdated []*Table) {
 	for _, id := range e.changed {
 		old, t := before.tables[id], e.next.tables[id]
-		if old != nil && !before.IsTemporary(old.Namespace) && (old.Scope == nil || !before.IsTemporary(id)) && (t == nil || old.ChecksDigest() != t.ChecksDigest() || losesUniqueness(old, t) || !sameDefinition(old.forReading(false), t.forReading(false))) {
+		if old != nil && !before.IsTemporary(old.Namespace) && (old.Scope == nil || !before.IsTemporary(id)) && (t == nil || old.ChecksDigest() != t.ChecksDigest() || !sameDefinition(old.forReading(false), t.forReading(false))) {
 			outdated = append(outdated, old.forReading(true))
 		}
 	}
 	return outdated
 }
 
-// losesUniqueness reports whether a table has lost a unique index, and has none like it. The change feed orders the updates of its time by that.
-func losesUniqueness(old, t *Table) bool {
-	rule := func(ix *Index) string {
-		text, _ := json.Marshal([]any{ix.Keys, ix.Predicate, ix.UniqueOptions}) // as it is stored
-		return string(text)
-	}
-	return slices.ContainsFunc(old.Indexes, func(was *Index) bool {
-		if is := t.Index(was.ID); !was.isKnownUnique() || is != nil && is.isKnownUnique() {
-			return false
+// LostKeys returns the definitions in the schema before an edit, of the tables that keep their rows and lose unique indexes, even to a REINDEX.
+// They have no other secondary index. Temporary ones are left out.
+func (e *Edit) LostKeys(before *Schema) (losers []*Table) {
+	for _, id := range e.changed {
+		old, t := before.tables[id], e.next.tables[id]
+		if old == nil || !old.IsTable() || before.IsTemporary(old.Namespace) || !before.CanPrecede(t) {
+			continue
 		}
-		return !slices.ContainsFunc(t.Indexes, func(is *Index) bool { return is.isKnownUnique() && rule(is) == rule(was) })
-	})
+		lost := slices.DeleteFunc(slices.Clone(old.Indexes[1:]), func(was *Index) bool {
+			is := t.Index(was.ID)
+			return !was.isKnownUnique() || is != nil && is.isKnownUnique()
+		})
+		if len(lost) > 0 {
+			loser := old.forReading(false)
+			loser.Indexes = append(loser.Indexes, lost...)
+			losers = append(losers, loser)
+		}
+	}
+	return losers
+}
+
+// UniqueRule is the same for two unique indexes of a table if they are defined to refuse the same rows.
+func (ix *Index) UniqueRule() string {
+	text, _ := json.Marshal([]any{ix.Keys, ix.Predicate, ix.UniqueOptions}) // as it is stored
+	return string(text)
 }
 
 func (ix *Index) isKnownUnique() bool { return ix.Unique && !ix.Hidden && ix.State.Reads() }

@@ -42,11 +42,22 @@ type Record struct {
 	ReservedAt base.Timestamp `json:",omitzero"`
 	// Needs are those of the change that has outdated it.
 	Needs catalog.Needs `json:",omitzero"`
+	// LostKeys marks a record that is no definition. It says only that Object's unique indexes held until At, or for the
+	// transaction that has dropped them, until some statement. The change feed orders updates by them.
+	LostKeys bool `json:",omitzero"`
 	// Setback is set in place of all that in the record of a setval (setback.go).
 	Setback *Setback `json:",omitempty"`
 }
 
 func keysFrom(at base.Timestamp) string { return fmt.Sprintf("%s%020d/", prefix, at) }
+
+func (r Record) key() string {
+	key := fmt.Sprint(keysFrom(r.At), r.Object.ID)
+	if r.LostKeys {
+		key += "/keys"
+	}
+	return key
+}
 
 // Store stores records of the current definitions. write commits one transaction, on condition that they still are.
 func Store(records []Record, write func(...clientv3.Op) error) error {
@@ -57,7 +68,7 @@ func Store(records []Record, write func(...clientv3.Op) error) error {
 			if err != nil {
 				return err
 			}
-			ops, size = append(ops, clientv3.OpPut(fmt.Sprint(keysFrom(records[0].At), records[0].Object.ID), string(value))), size+len(value)
+			ops, size = append(ops, clientv3.OpPut(records[0].key(), string(value))), size+len(value)
 		}
 		if err := write(ops...); err != nil {
 			return err
@@ -84,21 +95,26 @@ type Past struct {
 	Through map[catalog.TableID]base.Timestamp
 	// Needs has those of the change at that time.
 	Needs map[catalog.TableID]catalog.Needs
+	// LostKeys has the records of that kind from the time on, oldest first.
+	LostKeys []Record
 }
 
 // At returns the catalog as of a time at or above the GC safe point. present must have been the newest version after that time.
 func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.Timestamp) (Past, error) {
 	var former []*catalog.Table
 	through, needs := map[catalog.TableID]base.Timestamp{}, map[catalog.TableID]catalog.Needs{}
-	err := scan(ctx, etcd, at, func(r Record) {
-		if through[r.Object.ID] == 0 {
+	var lostKeys []Record
+	err := scanAll(ctx, etcd, at, func(r Record) {
+		if r.LostKeys {
+			lostKeys = append(lostKeys, r)
+		} else if r.isDefinition() && through[r.Object.ID] == 0 {
 			former, through[r.Object.ID], needs[r.Object.ID] = append(former, r.Object), r.At, r.Needs
 		}
 	})
 	if err != nil {
 		return Past{}, err
 	}
-	return Past{present.Reverted(former), through, needs}, nil
+	return Past{present.Reverted(former), through, needs, lostKeys}, nil
 }
 
 // Unaltered returns the last time, from a given one on, that has nothing of a transaction which has outdated a definition.
@@ -225,10 +241,12 @@ func ShapesAt(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at
 	return shapes, err
 }
 
+func (r Record) isDefinition() bool { return r.Setback == nil && !r.LostKeys }
+
 // scan shows visit the records of definitions from a time on, oldest first.
 func scan(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {
 	return scanAll(ctx, etcd, since, func(r Record) {
-		if r.Setback == nil {
+		if r.isDefinition() {
 			visit(r)
 		}
 	})
