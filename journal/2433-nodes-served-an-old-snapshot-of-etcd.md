@@ -24,3 +24,5 @@ Only the last was built. The node keeps them in `etcd-seen.json`, and checks eac
 
 With `--etcd`, a node replaces one small file a second, and makes three reads for each connection. The file's revision lags by up to a second after a crash. A node with an empty disk, or in its first start after an upgrade, remembers nothing.
 A proxy that keeps its connection while the etcd behind it is replaced escapes the check until the next connection. The embedded etcd is not checked so: its members compare their logs.
+
+[3002](3002-peers-and-shards-remember-etcd.md) has since added peers and shards as witnesses, and changed how the check is waived.

@@ -10,3 +10,4 @@ Now a node with an empty directory and an unknown address must name a node of th
 `TestTheFoundersOfASecondClusterDoNotJoinTheFirstThroughItsEtcd` shows it.
 
 A node with `--etcd` and no other node in `--join` still joins whatever cluster is there. That works in the last release, and nothing in its command line says otherwise.
+[3003](3003-a-lone-node-joined-a-cluster.md) has since ended that.

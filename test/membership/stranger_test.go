@@ -35,6 +35,9 @@ func TestTheFoundersOfASecondClusterDoNotJoinTheFirstThroughItsEtcd(t *testing.T
 		n.Argv = append([]string{n.Argv[0], "start", "--dir", n.Dir, "--listen", n.Address(), "--join", founders[0].Address() + "," + founders[1].Address()}, etcd...)
 		awaitTurnedAway(t, n, "a second cluster needs an etcd of its own")
 	}
+	lone := c.Add(c.Node(1))
+	lone.Argv = append([]string{lone.Argv[0], "start", "--dir", lone.Dir, "--listen", lone.Address()}, etcd...)
+	awaitTurnedAway(t, lone, "as in --join "+c.Node(1).Address())
 	if got := c.Node(1).Connect().Int("SELECT count(*) FROM ledgerline.nodes"); got != 1 {
 		t.Errorf("the first cluster has %d nodes", got)
 	}

@@ -109,7 +109,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	ours, theirs, blank := controltest.Start(t), controltest.Start(t), controltest.Start(t)
 	theirs.Join(control.Config{})
 	founders := []string{"a:1", "b:1"}
-	base := control.Config{Dir: t.TempDir(), Address: "a:1", Join: founders, Etcd: []string{ours.Address}, Shards: 4, FoundUnasked: true, Mux: http.NewServeMux()}
+	base := control.Config{Dir: t.TempDir(), Address: "a:1", Join: founders, Dial: unreachable, Etcd: []string{ours.Address}, Shards: 4, FoundUnasked: true, Mux: http.NewServeMux()}
 	must(control.Join(t.Context(), base)).Close()
 	withIdentity := func(text string) string {
 		dir := t.TempDir()

@@ -67,7 +67,7 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	p.identity.Store(&self)
 	p.founding = serveFounding(p, cfg) // before it tells the other founders that it is there
 	cfg.Mux.HandleFunc("GET "+identityPath, func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(p.identity.Load())
+		json.NewEncoder(w).Encode(p.introduce())
 	})
 	if disk.Cluster == 0 && !cfg.FoundUnasked {
 		defer async.Spawn(p.founding.explainWait)()
@@ -97,7 +97,7 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 		p.Close()
 		return nil, err
 	}
-	if p.memory != nil {
+	if p.GuardsEtcd() {
 		p.stopSaving = async.Spawn(p.memory.keepSaving)
 	}
 	close(p.founding.joined)
@@ -214,6 +214,9 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		}
 		if err == nil {
 			err = p.checkJoinLeadsHere(ctx, cfg, disk)
+		}
+		if err == nil {
+			err = p.checkWithJoined(ctx, cfg, disk)
 		}
 		if err == nil {
 			err = p.register(ctx, cfg, disk)

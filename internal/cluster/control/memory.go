@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ import (
 const (
 	// memoryFile is in the node's directory.
 	memoryFile = "etcd-seen.json"
+	// waiver, in place of its content, has the node accept an old etcd at its start, so that the operator can take a backup.
+	waiver = "off"
 	// memoryInterval is how far the revision in that file may lag. A landmark is written at once.
 	memoryInterval = time.Second
 )
@@ -47,8 +50,9 @@ func (p progress) checksum() uint32 {
 
 // A memory holds what a node has seen of the operator's etcd.
 type memory struct {
-	dir string
-	due chan struct{} // a landmark has moved
+	dir    string
+	waived bool
+	due    chan struct{} // a landmark has moved
 
 	mu   sync.Mutex
 	seen progress
@@ -64,6 +68,7 @@ func loadMemory(dir string, id identity) (*memory, error) {
 	if disk.MayPass(err) {
 		return nil, err
 	}
+	m.waived = strings.TrimSpace(string(data)) == waiver
 	var stored progress
 	if id.Cluster != 0 && json.Unmarshal(data, &stored) == nil && stored.Checksum == stored.checksum() {
 		m.seen.Revision = stored.Revision
@@ -71,6 +76,9 @@ func loadMemory(dir string, id identity) (*memory, error) {
 	}
 	return m, nil
 }
+
+// GuardsEtcd reports whether etcd is the operator's, and must be refused if it has gone back.
+func (p *Plane) GuardsEtcd() bool { return p.memory != nil && !p.memory.waived }
 
 // NoteLandmark has the node refuse an operator's etcd that lacks a write to a key. The key must never be deleted.
 func (p *Plane) NoteLandmark(key string, revision int64) {
@@ -163,8 +171,13 @@ func (m *memory) check(ctx context.Context, member pb.KVClient, cluster uint64) 
 }
 
 func (m *memory) goneBack(lacks int64) error {
-	return refusal{fmt.Errorf("etcd has gone back: it lacks revision %d, which this node has seen; give it its latest data, "+
-		"or if that is gone for good, delete %s from each node's directory and move the data to a new cluster by a backup", lacks, memoryFile)}
+	return GoneBack(fmt.Sprintf("revision %d, which this node has seen", lacks))
+}
+
+// GoneBack returns the error for an operator's etcd that lacks something.
+func GoneBack(lacks string) error {
+	return refusal{fmt.Errorf("etcd has gone back: it lacks %s; give it its latest data, or if that is gone for good, "+
+		"write %q to %s in each node's directory and move the data to a new cluster by a backup", lacks, waiver, memoryFile)}
 }
 
 // guardEtcd returns the client's guard. A refusal aborts a node's start. A running node goes on looking

@@ -67,6 +67,8 @@ func startMovingEtcd(t *testing.T) (e *movingEtcd, empty string, cfg control.Con
 		}}
 }
 
+func unreachable(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+
 func join(t *testing.T, cfg control.Config) (*control.Plane, error) {
 	cfg.Mux = http.NewServeMux()
 	return control.Join(t.Context(), cfg)
@@ -107,7 +109,7 @@ func TestANodeDoesNotStartOnAnEtcdThatHasGoneBack(t *testing.T) {
 
 	// Somebody else's writes take the old etcd past every revision that the node has seen.
 	stranger := cfg
-	stranger.Dir, stranger.Address = t.TempDir(), "b:1"
+	stranger.Dir, stranger.Address, stranger.Join, stranger.Dial = t.TempDir(), "b:1", []string{cfg.Address}, unreachable
 	p = must(join(t, stranger))
 	for write(t, p, "other") < last+10 {
 	}

@@ -19,11 +19,11 @@ func CheckAddressIsFree(ctx context.Context, via dial.Func, address string) erro
 	return nil
 }
 
-// checkJoinLeadsHere keeps a new node out of the cluster in the operator's etcd, if its --join names only
-// strangers to that. They are meant to be another cluster, and would be given this one's rows.
+// checkJoinLeadsHere keeps a new node out of the cluster in the operator's etcd, if its --join names no
+// node of that. It is meant to be in another cluster, or alone, and would be given this one's rows.
 func (p *Plane) checkJoinLeadsHere(ctx context.Context, cfg Config, disk identity) error {
 	peers := cfg.peers()
-	if p.member != nil || disk.Cluster != 0 || len(peers) == 0 {
+	if p.member != nil || disk.Cluster != 0 {
 		return nil
 	}
 	isNamed := func(address string) bool { return address == cfg.Address || slices.Contains(peers, address) }
@@ -38,6 +38,8 @@ func (p *Plane) checkJoinLeadsHere(ctx context.Context, cfg Config, disk identit
 	switch {
 	case slices.ContainsFunc(answers, func(peer identity) bool { return peer.Cluster == p.cluster.ID }):
 		return nil
+	case len(peers) == 0:
+		return fmt.Errorf("etcd already holds a cluster: to add this node, name one of its nodes, as in --join %s; a second cluster needs an etcd of its own", p.cluster.Founders[0])
 	case slices.Contains(cfg.Join, cfg.Address):
 		return fmt.Errorf("etcd already holds the cluster of %s, which has no node of --join: a second cluster needs an etcd of its own", p.cluster.Founders[0])
 	}

@@ -18,7 +18,7 @@
 //   - No cluster begins unless an operator has just asked for it, or Config.FoundUnasked is set.
 //   - A node's address determines its ID, whatever disk it comes back with.
 //   - Once a node has joined, its cluster and ID never change, and its cluster version never falls.
-//   - A node uses no operator's etcd that lacks what it has seen there (memory.go).
+//   - A node uses no operator's etcd that lacks what it has seen there (memory.go), and calls no peer that has seen more (hearsay.go).
 //   - The terms of a role do not overlap, and a write that carries a term's Guard fails once a
 //     later term has begun.
 //   - The rate of one node's calls to etcd does not grow with the size of the cluster, and the
@@ -106,7 +106,7 @@ type Plane struct {
 
 	addresses sync.Map // base.NodeID to string, for nodes that are not founders
 
-	failed     chan error // buffered for one error from the etcd member and one from FollowVersion
+	failed     chan error // buffered for one error from the etcd member or the Resolver, and one from FollowVersion
 	stopLive   func()
 	stopMember func()
 	stopSaving func()
@@ -119,7 +119,7 @@ func (p *Plane) Self() base.NodeID { return p.self.ID }
 func (p *Plane) Cluster() Cluster { return p.cluster }
 
 // Failed delivers the error of an embedded etcd member that cannot go on, or
-// says that this binary no longer supports the cluster version.
+// says that this binary no longer supports the cluster version, or that the operator's etcd has gone back.
 func (p *Plane) Failed() <-chan error { return p.failed }
 
 // Close marks the node as down and stops its etcd member, if it has one.

@@ -1,0 +1,121 @@
+package membership
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// restartOn starts a node that is down with another etcd.
+func restartOn(n *testcluster.Node, etcd *controltest.Etcd) {
+	n.Argv = slices.Clone(n.Argv)
+	n.Argv[slices.Index(n.Argv, "--etcd")+1] = etcd.Address
+	n.Start()
+}
+
+func awaitEndFor(t *testing.T, n *testcluster.Node, why string) {
+	t.Helper()
+	testcluster.Eventually(t, "the node to end", func() error {
+		if n.Running() {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	if !strings.Contains(n.Log(), why) {
+		t.Errorf("the node has not said %q", why)
+	}
+}
+
+func memoryOf(n *testcluster.Node) string { return filepath.Join(n.Dir, "etcd-seen.json") }
+
+// killAndForget leaves a node's directory as an earlier release would.
+func killAndForget(t *testing.T, n *testcluster.Node) {
+	n.Kill()
+	if err := os.RemoveAll(memoryOf(n)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPeersTellANodeThatEtcdHasGoneBack(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Flags: []string{"--etcd", etcd.Address}})
+	old := etcd.Copy()
+	testcluster.Eventually(t, "a table", func() error { return tryAlone(t, c.Node(1), "CREATE TABLE IF NOT EXISTS t (id int PRIMARY KEY)") })
+
+	n := c.Node(3)
+	killAndForget(t, n)
+	restartOn(n, old)
+	awaitEndFor(t, n, "which the node at")
+	awaitTurnedAway(t, c.Add(c.Node(1), "--etcd", old.Address), "etcd has gone back")
+
+	n.WipeDisk()
+	restartOn(n, etcd)
+	testcluster.Eventually(t, "the node to serve", func() error { return tryAlone(t, n, "SELECT FROM t") })
+}
+
+func TestShardsTellAnUpgradedNodeThatEtcdHasGoneBack(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: testcluster.LastRelease, Flags: []string{"--etcd", etcd.Address}}).Node(1)
+	n.Connect().Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
+	old := etcd.Copy()
+	for _, statement := range []string{"CREATE INDEX IF NOT EXISTS by_v ON t (v)", "INSERT INTO t VALUES (1, 1) ON CONFLICT DO NOTHING"} {
+		testcluster.Eventually(t, statement, func() error { return tryAlone(t, n, statement) })
+	}
+	n.Signal(syscall.SIGTERM)
+	n.AwaitExit()
+	n.Upgrade()
+	restartOn(n, old)
+	awaitEndFor(t, n, "which this node's shards have seen")
+
+	if err := os.WriteFile(memoryOf(n), []byte("off\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	n.Start()
+	testcluster.Eventually(t, "the node to serve", func() error { return tryAlone(t, n, "SELECT FROM t") })
+	if got := n.Connect().Int("SELECT count(*) FROM t"); got != 1 {
+		t.Errorf("a backup would have %d rows", got)
+	}
+}
+
+func TestKnownBugNothingRemembersWhatAnOldEtcdLacks(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--etcd", etcd.Address}}).Node(1)
+	old := etcd.Copy()
+	testcluster.Eventually(t, "a view", func() error { return tryAlone(t, n, "CREATE OR REPLACE VIEW v AS SELECT 1") })
+	killAndForget(t, n)
+	restartOn(n, old)
+	var bug error
+	testcluster.Eventually(t, "an answer, or the node's end", func() error {
+		err := tryAlone(t, n, "SELECT FROM v")
+		if testcluster.Code(err) == pgerr.UndefinedTable {
+			bug = err
+		} else if n.Running() {
+			return err
+		}
+		return nil
+	})
+	knownbug.Expect(t, bug)
+}
+
+// tryAlone runs a statement in a session of its own.
+func tryAlone(t *testing.T, n *testcluster.Node, statement string) error {
+	conn, err := n.Dial(t.Context())
+	if err != nil {
+		return err
+	}
+	defer conn.Close(t.Context())
+	_, err = conn.Exec(t.Context(), statement)
+	return err
+}
