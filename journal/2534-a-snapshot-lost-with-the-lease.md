@@ -16,6 +16,6 @@ That is the code for a snapshot which the client has chosen too old, so nobody r
 
 **The test.** `TestAStatementThatLosesItsSnapshotWithItsLeaseMayBeRetried` pauses the node once the statement has its snapshot, and wakes it when the shard has collected past that.
 
-**What is left.** A block at REPEATABLE READ whose node was paused between two statements still gets 72000, as does a cursor. So can `COPY FROM` and `COMMIT`, by reading.
+**What was left.** A pause between two statements: see [3004](3004-a-snapshot-lost-between-statements.md).
 
 **The cost.** One atomic read for each statement.

@@ -90,6 +90,7 @@ type blockState struct {
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
+	lapses    uint64           // of the node's lease, when txn began
 	statement *table.Statement // the one that is running
 }
 
@@ -213,7 +214,7 @@ func (b *txnBlock) beginTxn(autocommit bool) *table.Txn {
 		t = new(table.Txn)
 	}
 	*t, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
-	b.keepsFirst = true
+	b.keepsFirst, b.lapses = true, b.engine.Leases.Lapses()
 	t.SetSession(b.pid.Number())
 	t.SetFencing(&b.advisory)
 	t.SetTableLocks(b.locks.Session)
@@ -331,6 +332,7 @@ func (b *txnBlock) rollback(cause error) error {
 	if b.kind == none {
 		return cause
 	}
+	cause = b.blameLapse(cause)
 	b.rollbackWrites()
 	b.settings.Restore(b.before)
 	b.leave()
@@ -359,7 +361,7 @@ func (b *txnBlock) fail(err error) error {
 	if b.kind != explicit {
 		return b.rollback(err)
 	}
-	b.failed = true
+	b.failed, err = true, b.blameLapse(err)
 	if len(b.savepoints) == 0 {
 		b.rollbackWrites() // no write can be rescued, so release the locks now
 		b.portals.closeSince(0)

@@ -144,6 +144,34 @@ func TestAStatementThatLosesItsSnapshotWithItsLeaseMayBeRetried(t *testing.T) {
 	f.want("rows at the next try", reader.Int(query), int64(loadedRows))
 }
 
+func TestABlockThatLosesItsSnapshotBetweenStatementsMayBeRetried(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 1, Flags: append(withShortLease, "--retention", "1s")})
+	blocks := map[string]*testcluster.Conn{}
+	for _, next := range []string{"SELECT count(*) FROM orders", "FETCH ALL c", "COMMIT"} {
+		blocks[next] = f.victim.Connect()
+		blocks[next].Do("BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR WITH HOLD FOR SELECT * FROM orders")
+	}
+	f.victim.Pause()
+	var later []string
+	testcluster.Eventually(t, "a later snapshot", func() (err error) {
+		later, err = f.admin.TryRows("SELECT pg_export_snapshot()")
+		return err
+	})
+	f.eventually("the safe point to pass it", func() bool {
+		defer f.admin.Do("ROLLBACK")
+		return testcluster.Code(f.admin.Try("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+later[0]+"'")) == pgerr.SnapshotTooOld
+	})
+	collected := f.bystander.Point("shard.collected")
+	collected.AwaitHits(collected.Hits() + 2)
+	f.victim.Resume()
+	f.awaitServing()
+	for next, block := range blocks {
+		block.Fails(pgerr.CannotConnectNow, next)
+		block.Do("ROLLBACK")
+		f.want("rows at the next try", block.Int("SELECT count(*) FROM orders"), int64(loadedRows))
+	}
+}
+
 // The trap: a range deletion cuts a scan short. A slow reader on a healthy node
 // does not delay the drop, but keeps the keys until it has finished.
 func TestTrapDroppedKeysOutlastTheirReaders(t *testing.T) {
