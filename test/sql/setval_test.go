@@ -28,3 +28,22 @@ func TestASetvalHoldsForAStatementThatIsRunning(t *testing.T) {
 		}
 	}
 }
+
+// A version would have to wait for the lease of a node that has just died.
+func TestASetvalNeedsNoVersionOnceTheStatementsThatDrewHaveEnded(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	setter, drawer := c.Node(1).Connect(), c.Node(2).Connect()
+	setter.Do("CREATE SEQUENCE ids")
+	setter.Do("SELECT nextval('ids')") // so its node is the server
+	repaid := c.Node(1).Point("sequence.repaid")
+	hits := repaid.Hits()
+	drawer.Do("SELECT nextval('ids') FROM generate_series(1, 20)")
+	repaid.AwaitHits(hits + 1)
+	const newest = "SELECT max(schema_version) FROM ledgerline.nodes"
+	before := setter.Int(newest)
+	setter.Do("SELECT setval('ids', 5000)")
+	if versions, next := setter.Int(newest)-before, drawer.Int("SELECT nextval('ids')"); versions != 0 || next != 5001 {
+		t.Errorf("the setval took %d versions, and the next value is %d", versions, next)
+	}
+}

@@ -86,6 +86,7 @@ type Sequences struct {
 
 type block struct {
 	route route
+	debt  debt
 
 	turn       chan struct{} // a mutex for the rest, which a cancelled statement can stop waiting for
 	next, left int64
@@ -99,7 +100,7 @@ type block struct {
 
 	assignment int64  // the revision that makes this node the server, or 0
 	term       uint64 // of the node's lease, when that was last read
-	lent       int64  // how many values it has given other nodes, besides the first of each call
+	lent       int64  // how many values it has given other nodes, besides the first of each call, until they repay them (loan.go)
 }
 
 // A grant is a run of values from a block.

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/net/transport"
@@ -46,6 +47,7 @@ const (
 	setLast
 	releaseBlock
 	dropBlock
+	repayValues
 )
 
 type counterRequest struct {
@@ -58,7 +60,7 @@ type counterRequest struct {
 	First, Increment, Min, Max, Cache int64
 	Cycle                             bool
 
-	Values grant // for drawValues, only its Count; for returnValues, all of it; for setLast, its First
+	Values grant // for drawValues and repayValues, only its Count; for returnValues, all of it; for setLast, its First
 	Called bool  // for setLast
 	Epoch  uint64
 }
@@ -214,6 +216,13 @@ func (s *Sequences) serve(ctx context.Context, from base.NodeID, r *counterReque
 	defer b.unlock()
 	if r.Op == returnValues {
 		b.takeBack(r.Values)
+		return new(counterReply), nil
+	}
+	if r.Op == repayValues {
+		b.lent -= r.Values.Count
+		if b.lent == 0 {
+			fault.Reach("sequence.repaid")
+		}
 		return new(counterReply), nil
 	}
 	s.observe(r.Setvals)

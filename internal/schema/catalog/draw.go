@@ -25,6 +25,7 @@ type drawnAhead struct {
 	grant
 	used    int64
 	setvals uint64 // how many the node had seen before it asked for the grant
+	debt    *debt  // nil unless the statement counts among its borrowers
 }
 
 // ordered reports whether a sequence's values come from its server.
@@ -53,6 +54,10 @@ func (s *Sequences) Draw(ctx context.Context, d *Draws, sequence *Sequence) (int
 		s.giveBack(a)
 	}
 	if a.Count == 0 {
+		if want > 1 && a.debt == nil {
+			a.debt = &s.blockOf(sequence.ID).debt
+			a.debt.borrowers.Add(1)
+		}
 		var err error
 		if a.grant, err = s.request(ctx, sequence, want); err != nil {
 			return 0, err
@@ -67,6 +72,9 @@ func (s *Sequences) Draw(ctx context.Context, d *Draws, sequence *Sequence) (int
 func (s *Sequences) GiveBack(d *Draws) {
 	for i := range d.ahead {
 		s.giveBack(&d.ahead[i])
+		if debt := d.ahead[i].debt; debt != nil {
+			debt.borrowers.Add(-1)
+		}
 	}
 	clear(d.ahead)
 	d.Expected, d.ahead = 0, d.ahead[:0]
@@ -137,6 +145,7 @@ func (s *Sequences) askForValues(ctx context.Context, sequence *Sequence, count 
 	if err != nil {
 		return grant{}, err
 	}
+	s.borrow(sequence, reply.Values.Count-1)
 	return reply.Values, nil
 }
 
