@@ -114,7 +114,7 @@ func dropAReplacedTable(f *fixture, other *testcluster.Conn) {
 
 func validateWithoutRows(f *fixture, other *testcluster.Conn) {
 	f.admin.Do("CREATE TABLE old (id int PRIMARY KEY)")
-	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM old; TRUNCATE t")
+	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM old; DROP TABLE t")
 	other.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO old SELECT id FROM t; COMMIT")
 	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
 
@@ -125,7 +125,7 @@ func validateWithoutRows(f *fixture, other *testcluster.Conn) {
 }
 
 func discardWithoutCopying(f *fixture, other *testcluster.Conn) {
-	for _, block := range []string{"ALTER TABLE t ADD w int", "ALTER TABLE t DROP v", "TRUNCATE t"} {
+	for _, block := range []string{"ALTER TABLE t ADD w int", "ALTER TABLE t DROP v", "DROP TABLE t"} {
 		f.admin.Do("BEGIN; " + block)
 		other.Do("INSERT INTO t (id) SELECT max(id) + 1 FROM t")
 		f.admin.Do("COMMIT")

@@ -155,12 +155,12 @@ func outlastRetention(t *testing.T, conn *testcluster.Conn) {
 }
 
 // The table is offline during that commit, so only a statement that was waiting already can get the lock.
-// At a lower level the block would lock the table, and the rival would never reach the row.
+// At a lower level, or with TRUNCATE, the block would lock the table, and the rival would never reach the row.
 func TestABlockThatReplacesATableNoticesALockLostInItsCommit(t *testing.T) {
 	t.Parallel()
 	cluster, gateway, conn := startWithGateway(t, 4)
 	conn.Do("create table work (id int primary key)")
-	blocks := []string{"update @ set v = 1; drop table @", "select from @ for update; truncate @", "select from @ for key share; truncate @"}
+	blocks := []string{"update @ set v = 1; drop table @", "select from @ for update; drop table @", "select from @ for key share; drop table @"}
 	in := func(sql string, i int) string { return strings.ReplaceAll(sql, "@", fmt.Sprint("t", i)) }
 	for i := range blocks {
 		conn.Do(in("create table @ (id int primary key, v int); insert into @ values (1, 0)", i))
