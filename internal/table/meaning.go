@@ -75,8 +75,8 @@ func (s *Statement) Use(id catalog.TableID, byName, writes bool) error {
 
 // firstRead returns a table's published definition as of the transaction's first read of it, or nil.
 func (t *Txn) firstRead(id catalog.TableID) *catalog.Table {
-	if at := slices.IndexFunc(t.used.tablesRead, func(read *catalog.Table) bool { return read.ID == id }); at >= 0 {
-		return t.used.tablesRead[at]
+	if at := slices.IndexFunc(t.used.tablesRead, func(read tableRead) bool { return read.ID == id }); at >= 0 {
+		return t.used.tablesRead[at].Table
 	}
 	return nil
 }

@@ -239,7 +239,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	if s.reader == nil {
 		s.txn.noteScan(s.schema, scan.Table, scan.Index)
 		if !s.txn.autocommit {
-			s.txn.used.noteRead(s.schema, scan.Table.ID)
+			s.txn.used.noteRead(s.schema, scan.Table.ID, s.snapshot)
 		}
 	}
 	if p.index.Primary {

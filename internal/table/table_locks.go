@@ -19,24 +19,27 @@ func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 	if !t.KeepsSnapshot() {
 		return nil
 	}
-	reader := t.db.Begin(txn.ReadCommitted, true)
-	defer reader.Rollback()
-	s, err := reader.Statement(ctx)
-	if err != nil {
+	if written, err := t.db.isWrittenSince(ctx, table, t.snapshot); !written || err != nil {
 		return err
-	}
-	rows, newest, err := s.countRows(ctx, table)
-	if err != nil {
-		return err
-	}
-	if newest <= t.snapshot { // so any write was a deletion
-		s.snapshot = t.snapshot
-		if then, _, err := s.countRows(ctx, table); err != nil || then == rows {
-			return err
-		}
 	}
 	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q was written between the transaction's snapshot and its lock", table.Name).
 		WithHint("Use READ COMMITTED, or begin the transaction with LOCK TABLE.")
+}
+
+func (db *DB) isWrittenSince(ctx context.Context, table *catalog.Table, since base.Timestamp) (bool, error) {
+	reader := db.Begin(txn.ReadCommitted, true)
+	defer reader.Rollback()
+	s, err := reader.Statement(ctx)
+	if err != nil {
+		return false, err
+	}
+	rows, newest, err := s.countRows(ctx, table)
+	if err != nil || newest > since {
+		return true, err
+	}
+	s.snapshot = since // any write was a deletion
+	then, _, err := s.countRows(ctx, table)
+	return then != rows, err
 }
 
 // A commit has no write in a table that its transaction has rewritten, truncated or dropped. So it would not notice

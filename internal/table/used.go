@@ -14,7 +14,7 @@ import (
 // must notice when another has changed one.
 type usedDefinitions struct {
 	scanned           []scanned        // see serial.go
-	tablesRead        []*catalog.Table // see noteRead
+	tablesRead        []tableRead      // see noteRead
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
@@ -25,15 +25,22 @@ type usedDefinitions struct {
 	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
 }
 
-// noteRead remembers the name under which others know a table that a block reads.
-func (u *usedDefinitions) noteRead(schema *catalog.Schema, id catalog.TableID) {
-	if slices.ContainsFunc(u.tablesRead, func(read *catalog.Table) bool { return read.ID == id }) {
-		return
-	}
-	if shared := schema.Published().TableByID(id); shared != nil {
-		u.tablesRead = append(u.tablesRead, shared)
+// A tableRead is a table as others knew it when a block first read it, and the oldest snapshot at which it has.
+type tableRead struct {
+	*catalog.Table
+	at base.Timestamp
+}
+
+func (u *usedDefinitions) noteRead(schema *catalog.Schema, id catalog.TableID, at base.Timestamp) {
+	if i := slices.IndexFunc(u.tablesRead, func(read tableRead) bool { return read.ID == id }); i >= 0 {
+		u.tablesRead[i].at = min(u.tablesRead[i].at, at) // a cursor may have an earlier one
+	} else if shared := schema.Published().TableByID(id); shared != nil {
+		u.tablesRead = append(u.tablesRead, tableRead{shared, at})
 	}
 }
+
+// HasRead reports whether a block has read a table that others can see, also under a savepoint that it has rolled back to.
+func (t *Txn) HasRead(id catalog.TableID) bool { return t.firstRead(id) != nil }
 
 // checkNotReplaced fails if a private schema changes a table that has taken the name of one that the block has read. No reader's
 // lock keeps another's DDL out. The transaction must not copy one table, and then give up the one that has replaced it.
@@ -51,7 +58,7 @@ func (u *usedDefinitions) checkNotReplaced(private *catalog.Schema) error {
 func (s *Statement) checkNotConverted() error {
 	for _, read := range s.txn.used.tablesRead {
 		newest := s.txn.hold.Schema.TableByID(read.ID)
-		if newest.HasOtherValues(read) || s.interrupted && newest.HasOtherValues(s.schema.Published().TableByID(read.ID)) {
+		if newest.HasOtherValues(read.Table) || s.interrupted && newest.HasOtherValues(s.schema.Published().TableByID(read.ID)) {
 			return pgerr.New(pgerr.SerializationFailure, "could not serialize access: the rows of relation %q were converted while the transaction was using them", read.Name).
 				WithHint("The transaction might succeed if retried.")
 		}
@@ -80,7 +87,7 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 		u.lackedTriggers = append(u.lackedTriggers, format.Table)
 	}
 	if !s.txn.autocommit && (s.returnsRows || s.Fires(format.Table)) {
-		u.noteRead(s.schema, t.ID)
+		u.noteRead(s.schema, t.ID, s.snapshot)
 	}
 	return t
 }

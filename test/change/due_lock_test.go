@@ -1,12 +1,10 @@
 package change
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -84,7 +82,7 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 		f.runBehindAWriter(other, "ALTER TABLE t ADD w int; ALTER SEQUENCE t_id_seq RESTART")
 	})
 	run("a read that has copied nothing", func(f *fixture, other *testcluster.Conn) {
-		f.admin.Do("BEGIN; TABLE t; ALTER TABLE t DROP x")
+		f.admin.Do("BEGIN; TABLE log; ALTER TABLE t DROP x")
 		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")
 	})
 	run("a cascade that reaches nothing", func(f *fixture, other *testcluster.Conn) {
@@ -138,22 +136,6 @@ func commitIntoARotatedTable(f *fixture, other *testcluster.Conn) {
 	other.Fails(pgerr.SerializationFailure, "COMMIT")
 	other.Do("INSERT INTO events VALUES (3)")
 	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "3")
-}
-
-func TestKnownBugAWriteAfterABlocksFirstTruncateComesBeforeIt(t *testing.T) {
-	t.Parallel()
-	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--lease", "1m"}}).Node(1)
-	block, other := n.Connect(), n.Connect()
-	block.Do("CREATE TABLE t (id int)")
-	block.Do("BEGIN; TRUNCATE t")
-	other.Do("SET lock_timeout = '1min'")
-	acknowledged := other.Try("INSERT INTO t VALUES (1)") == nil
-	block.Do("INSERT INTO t VALUES (2); COMMIT")
-	var bug error
-	if acknowledged && other.Int("SELECT count(*) FROM t") == 1 {
-		bug = errors.New("TRUNCATE has removed a row that was inserted after it had returned")
-	}
-	knownbug.Expect(t, bug)
 }
 
 func TestAChosenNameThatIsTakenMeanwhileAsksForARetry(t *testing.T) {

@@ -109,7 +109,6 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		{repeatable + "TABLE top", "DROP VIEW top, w; " + views, "TABLE top", ""},
 		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
-		{repeatable + "TABLE t; TRUNCATE t", "INSERT INTO t VALUES (2)", "INSERT INTO log VALUES (1); COMMIT", "SELECT 1 - count(*) FROM t"},
 		{"BEGIN; INSERT INTO t VALUES (2)", "ALTER TABLE t ALTER v SET DEFAULT 2 | UPDATE t SET v = 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)

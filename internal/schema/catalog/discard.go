@@ -1,0 +1,44 @@
+package catalog
+
+// This file says what a private schema takes from a table that other sessions can write.
+
+// writable returns such a table as it is published, or nil if it is none or s has not changed it.
+func (s *Schema) writable(id TableID) *Table {
+	if old := s.Published().TableByID(id); old != nil && s.Drafts(id) && old.Materialized == nil && !s.Published().IsTemporary(old.Namespace) {
+		return old
+	}
+	return nil
+}
+
+// Truncates reports whether the transaction has emptied the table.
+func (s *Schema) Truncates(id TableID) bool {
+	return s.writable(id) != nil && s.drafted[id]&Emptied != 0
+}
+
+// Replaces reports whether it has dropped the table, and given the name to another.
+func (s *Schema) Replaces(id TableID) bool {
+	old := s.writable(id)
+	return old != nil && s.tables[id] == nil && s.Table(old.FullName()) != nil
+}
+
+// Discards reports whether it gives up the values of the table or of one of its columns, or gives their name to others.
+func (s *Schema) Discards(id TableID) bool {
+	old, t := s.writable(id), s.tables[id]
+	return old != nil && (t == nil || s.Truncates(id) || s.passesName(old, t) || changesColumn(old, t, func(was, is *Column) bool { return is.Dropped }))
+}
+
+// Renames reports whether the table stays, and has lost its name or a column's.
+func (s *Schema) Renames(id TableID) bool {
+	old, t := s.writable(id), s.tables[id]
+	return old != nil && t != nil && (old.FullName() != t.FullName() || changesColumn(old, t, func(was, is *Column) bool { return was.Name != is.Name }))
+}
+
+// changesColumn reports whether a column that clients could name passes a test.
+func changesColumn(old, t *Table, test func(was, is *Column) bool) bool {
+	for slot := range old.Columns {
+		if !old.Columns[slot].Hidden && test(&old.Columns[slot], &t.Columns[slot]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,44 @@
+package sql
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+)
+
+// lockDiscarded follows DDL in a block. It takes the due locks on just those tables where the commit would destroy a write
+// that PostgreSQL puts after the block. The block does not become mixed, so its other DDL still keeps nobody waiting.
+// During an upgrade there are no locks: see table.Txn.GuardCopies.
+func (s *Session) lockDiscarded(ctx context.Context) error {
+	locks := &s.block.locks
+	if locks.phase == mixed || s.block.txn == nil || !s.block.txn.HasDDL() || s.engine.Plane.Version() < wire.V6 {
+		return nil
+	}
+	for _, l := range locks.OfDDL() {
+		if !l.Mode.BlocksWrites() || !s.block.endangersWrites(l.Table) || locks.Holds(l) {
+			continue
+		}
+		wasFenced := slices.Contains(locks.Fenced(), l.Table)
+		if err := locks.Lock(ctx, l, s.settings.LockTimeout); err != nil {
+			return err
+		}
+		if !wasFenced {
+			locks.early = append(locks.early, l.Table)
+		}
+	}
+	return nil
+}
+
+// endangersWrites reports whether the block has emptied a table, or has read one and then given up values or names that the
+// client may have copied. A serializable block's commit notices by itself if a copy has missed a write.
+// A query that drops a table and makes it again ends before its client knows of either, so any write can come before it.
+func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
+	schema := b.txn.PrivateSchema()
+	if schema.Truncates(id) || b.kind == explicit && schema.Replaces(id) {
+		return true
+	}
+	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
+}

@@ -1,0 +1,74 @@
+package change
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
+	t.Parallel()
+	const repeatable, serializable = "BEGIN ISOLATION LEVEL REPEATABLE READ; ", "BEGIN ISOLATION LEVEL SERIALIZABLE; "
+	const insert = "INSERT INTO t (id) VALUES (2)"
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--lease", "1m"}})
+	cases := 0
+	run := func(block string, test func(f *fixture, other *testcluster.Conn)) {
+		cases++
+		t.Run(block, func(t *testing.T) {
+			n := cluster.Node(1)
+			f, other := &fixture{T: t, Cluster: cluster, owner: n, admin: testcluster.Connect(t, n.DSN)}, testcluster.Connect(t, n.DSN)
+			f.admin.Do(fmt.Sprintf(`CREATE SCHEMA s%d; SET search_path = s%[1]d; CREATE TABLE t (id int PRIMARY KEY, v int); CREATE INDEX by_v ON t (v);
+				CREATE TABLE log (id int); INSERT INTO t VALUES (1, 1); INSERT INTO log VALUES (1)`, cases))
+			other.Do(fmt.Sprintf("SET search_path = s%d; SET lock_timeout = '1min'", cases))
+			f.admin.Do(block)
+			test(f, other)
+		})
+	}
+	for _, block := range []string{
+		"BEGIN; TRUNCATE t", repeatable + "TABLE t; TRUNCATE t", serializable + "TRUNCATE t", "BEGIN; DROP TABLE t; CREATE TABLE t (id int)",
+		"BEGIN; TRUNCATE t; SAVEPOINT s; TABLE t; ROLLBACK TO s",
+	} {
+		run(block, func(f *fixture, other *testcluster.Conn) {
+			other.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 10; "+insert)
+			written := f.startWaiting(other, insert)
+			f.admin.Do("INSERT INTO t VALUES (3); COMMIT")
+			f.must(<-written)
+			f.wantRows("SELECT id FROM t ORDER BY id", "2 3")
+		})
+	}
+	for _, block := range []string{
+		"BEGIN; SELECT sum(v) FROM t; ALTER TABLE t DROP v", "BEGIN; SELECT v FROM t WHERE id = 1; ALTER TABLE t RENAME v TO old",
+		"BEGIN; TABLE t; ALTER TABLE t RENAME TO old", repeatable + "TABLE t; DROP TABLE t", "BEGIN; SAVEPOINT s; TABLE t; ROLLBACK TO s; DROP TABLE t",
+	} {
+		run(block, func(f *fixture, other *testcluster.Conn) {
+			other.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 10; "+insert)
+			f.admin.Do("INSERT INTO log VALUES (1); COMMIT")
+		})
+	}
+	for _, block := range []string{ // these keep no writer of t out
+		"BEGIN; CREATE INDEX ON t (v, id); TRUNCATE log", "BEGIN; TABLE log; DROP TABLE log; CREATE INDEX ON t (v, id)",
+		"BEGIN; TABLE t; DROP INDEX by_v CASCADE; ALTER TABLE t ADD w int", "BEGIN; ALTER TABLE t ADD w int; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s",
+	} {
+		run(block, func(f *fixture, other *testcluster.Conn) {
+			other.Do(insert)
+			f.admin.Do("COMMIT")
+		})
+	}
+	for rest, want := range map[string]pgerr.Code{ // a write from before the lock fails only a block that goes on to work on rows
+		"ALTER TABLE t DROP v; INSERT INTO log VALUES (2); COMMIT": "",
+		"ALTER TABLE t DROP v; INSERT INTO log SELECT id FROM t":   pgerr.SerializationFailure,
+		"ALTER TABLE t DROP v; CREATE TABLE copy AS TABLE t":       pgerr.SerializationFailure,
+	} {
+		run(repeatable+"TABLE t", func(f *fixture, other *testcluster.Conn) {
+			other.Do(insert)
+			f.want(rest, testcluster.Code(f.admin.Try(rest)), want)
+		})
+	}
+	run(serializable+"INSERT INTO log SELECT v FROM t; ALTER TABLE t DROP v", func(f *fixture, other *testcluster.Conn) {
+		other.Do("BEGIN; INSERT INTO t VALUES (2, 2)")
+		f.admin.Do("COMMIT")
+		other.Fails(pgerr.SerializationFailure, "COMMIT")
+	})
+}

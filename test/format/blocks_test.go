@@ -1,0 +1,43 @@
+package format
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// There are no table locks until the last node has been upgraded.
+func TestABlockLosesNoWriteDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.LastRelease})
+	c.Node(1).Upgrade()
+	c.Node(1).Restart()
+	c.Node(1).AwaitServing()
+	block, other := c.Node(1).Connect(), c.Node(2).Connect()
+	const copyRows, retry = "BEGIN; INSERT INTO @_copy SELECT v FROM @; ", pgerr.SerializationFailure
+	for i, c := range []struct {
+		before, others, after string // the others' transactions are separated by "|"
+		want                  pgerr.Code
+	}{
+		{copyRows + "TRUNCATE @", "INSERT INTO @ VALUES (2, 2)", "COMMIT", retry},
+		{copyRows + "DROP TABLE @", "DELETE FROM @", "COMMIT", retry},
+		{copyRows, "UPDATE @ SET v = 2", "ALTER TABLE @ DROP v; COMMIT", retry},
+		{copyRows + "ALTER TABLE @ DROP v", "TABLE @", "COMMIT", ""},
+		{"BEGIN; TABLE @; ALTER TABLE @ ADD w int", "INSERT INTO @ VALUES (2, 2)", "COMMIT", ""},
+	} {
+		in := strings.NewReplacer("@", fmt.Sprint("t", i)).Replace
+		other.Do(in("CREATE TABLE @ (id int PRIMARY KEY, v int); CREATE TABLE @_copy (v int)"))
+		other.Do(in("INSERT INTO @ VALUES (1, 1)"))
+		block.Do(in(c.before))
+		for step := range strings.SplitSeq(c.others, "|") {
+			other.Do(in(step))
+		}
+		if err := block.Try(in(c.after)); testcluster.Code(err) != c.want {
+			t.Errorf("%q, then another's %q: %q gave %v, want the code %q", c.before, c.others, c.after, err, c.want)
+		}
+		block.Do("ROLLBACK")
+	}
+}
