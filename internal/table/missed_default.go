@@ -32,7 +32,74 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 			gained = append(gained, slot)
 		}
 	}
-	if len(gained) == 0 {
+	return d.checkInserted(buffered, table, gained, func(_ int, value datum.Datum) bool { return value.IsNull() })
+}
+
+// checkReplacedDefaults fails if an inserted row may hold a default that another has replaced since, for the same reason.
+func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *codec.Table) error {
+	now := d.schema.Published().TableByID(table.ID)
+	check := func(then *catalog.Table) error {
+		if then == nil || now == nil || then.Revision == now.Revision {
+			return nil
+		}
+		var replaced []int
+		for slot := range now.Columns {
+			if was := defaultAt(then, now, slot); hasDefault(&was) && hasDefault(&now.Columns[slot]) && !sameDefault(&was, &now.Columns[slot]) {
+				replaced = append(replaced, slot)
+			}
+		}
+		return d.checkInserted(buffered, table, replaced, func(slot int, value datum.Datum) bool {
+			was := defaultAt(then, now, slot).Default
+			return was == nil || was.Op != expr.Const || isValue(was, table.Columns[slot].Type, value)
+		})
+	}
+	err := check(d.used.firstWriteTo(buffered).shared)
+	for _, later := range d.used.laterWrites {
+		if later.rows == buffered && err == nil {
+			err = check(later.shared)
+		}
+	}
+	return err
+}
+
+// defaultAt returns a column with the default that a row has got if it was inserted under an earlier definition.
+func defaultAt(then, now *catalog.Table, slot int) catalog.Column {
+	if slot < len(then.Columns) {
+		return then.Columns[slot]
+	}
+	return catalog.Column{Default: now.Columns[slot].Missing}
+}
+
+// sameDefault compares two defaults. It passes over what a change of type or the rename of a sequence does to one.
+func sameDefault(a, b *catalog.Column) bool {
+	if draws(a) || draws(b) {
+		return draws(a) && draws(b)
+	}
+	was, is := withoutCasts(a.Default), withoutCasts(b.Default)
+	if was.Op == expr.Const && is.Op == expr.Const {
+		return isValue(was, is.Type, is.Value)
+	}
+	return was.String() == is.String()
+}
+
+func draws(c *catalog.Column) bool {
+	return c.Sequence != nil || c.Default.Contains(func(e *expr.Expr) bool { _, ok := e.Sequence(); return ok })
+}
+
+func withoutCasts(e *expr.Expr) *expr.Expr {
+	for e.Op == expr.Cast && !e.Explicit {
+		e = e.Args[0]
+	}
+	return e
+}
+
+func isValue(constant *expr.Expr, t datum.Type, value datum.Datum) bool {
+	return constant.Value == value || !value.IsNull() && !constant.Value.IsNull() && datum.Format(constant.Type, constant.Value) == datum.Format(t, value)
+}
+
+// checkInserted fails if an inserted row has a value that has missed a default, in one of some columns.
+func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table, slots []int, missed func(slot int, value datum.Datum) bool) error {
+	if len(slots) == 0 {
 		return nil
 	}
 	row := make([]datum.Datum, len(table.Columns))
@@ -43,11 +110,18 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 		if err := table.Decode(w.Row, row); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(gained, func(slot int) bool { return row[slot].IsNull() }) {
+		if slices.ContainsFunc(slots, func(slot int) bool { return missed(slot, row[slot]) }) {
 			return errMissedDefault(table.Table)
 		}
 	}
 	return nil
+}
+
+// mayHaveMissedDefault stands in for catalog.Column.LaterDefault, which nobody sets during an upgrade.
+// It takes one change to add a column with a volatile default, and a second to replace that.
+func (u *usedDefinitions) mayHaveMissedDefault(rows *writeset.Table, now *catalog.Table) bool {
+	then := u.firstWriteTo(rows).shared
+	return u.wroteInUpgrade && then != nil && now.Revision > then.Revision+1
 }
 
 func hasDefault(c *catalog.Column) bool {

@@ -211,7 +211,7 @@ func (t *Txn) convertRows(ctx context.Context, buffered *writeset.Table, table *
 		if old == nil {
 			return nil, nil
 		}
-		if table.MayHaveLostDefault(codec.RemainderOf(old, 0, 0).Columns) {
+		if table.MayHaveLostDefault(codec.RemainderOf(old, 0, 0).Columns, t.used.mayHaveMissedDefault(buffered, table.Table)) {
 			return nil, errCannotFollow(table.Table)
 		}
 		env.Reset()

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -92,6 +93,47 @@ func TestAnOpenInsertMissesNoDefault(t *testing.T) {
 	})
 }
 
+func TestAnOpenInsertDoesNotCommitAReplacedDefault(t *testing.T) {
+	const insert, retry = "BEGIN; INSERT INTO t DEFAULT VALUES", pgerr.SerializationFailure
+	const setup = `CREATE TYPE e AS ENUM ('a'); CREATE SEQUENCE q;
+		CREATE TABLE t (id serial PRIMARY KEY, v int DEFAULT 1, at timestamp DEFAULT now(), x e DEFAULT 'a', n int DEFAULT nextval('q')); INSERT INTO t DEFAULT VALUES`
+	runAcross(t, setup, []acrossCase{
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 2 | UPDATE t SET v = 2", "COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER v TYPE text | ALTER TABLE t ALTER v SET DEFAULT 'two'", "TABLE t; COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER at SET DEFAULT now() + '1 day'", "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD w int DEFAULT 1 | ALTER TABLE t ALTER w SET DEFAULT 2", "COMMIT", retry},
+
+		{"BEGIN; INSERT INTO t (v) VALUES (5); UPDATE t SET n = 0", "ALTER TABLE t ALTER v SET DEFAULT 2", "INSERT INTO t DEFAULT VALUES; COMMIT", ""},
+		{"BEGIN; TABLE t", "ALTER TABLE t ALTER at SET DEFAULT now() + '1 day'", "INSERT INTO t DEFAULT VALUES; COMMIT", ""},
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 1, ALTER at SET DEFAULT now(); ALTER SEQUENCE q RENAME TO r; ALTER TYPE e ADD VALUE 'b'", "COMMIT", ""},
+		{insert, "ALTER TABLE t ALTER v TYPE numeric, ALTER at TYPE date, ALTER n TYPE bigint", "COMMIT", ""},
+	})
+}
+
+// Whoever finds a table under its new name may archive it, although the rename has not returned.
+func TestNoCommitUnderAnOldNameFollowsAReadUnderTheNew(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--lease", "1m"}}).Node(1)
+	writer, renamer, archiver := n.Connect(), n.Connect(), n.Connect()
+	for _, c := range []struct{ from, rename, to string }{
+		{"a", "ALTER TABLE a.t RENAME TO old", "a.old"}, {"b", "ALTER TABLE b.t SET SCHEMA public", "public.t"}, {"c", "ALTER SCHEMA c RENAME TO d", "d.t"},
+	} {
+		writer.Do(fmt.Sprintf("CREATE SCHEMA %s; CREATE TABLE %[1]s.t (id int)", c.from))
+		writer.Do("BEGIN; INSERT INTO " + c.from + ".t VALUES (1)")
+		committing, before := n.Point("table.commit"), version(n)
+		committing.HoldNext()
+		committed := writer.Go("COMMIT")
+		committing.AwaitHeld()
+		renamed := renamer.Go(c.rename)
+		(&fixture{T: t}).awaitVersion(n, before+1)
+		archiver.Fails(pgerr.UndefinedTable, "TABLE "+c.to)
+		committing.Release()
+		if err := errors.Join(<-committed, <-renamed); err != nil || archiver.Int("SELECT count(*) FROM "+c.to) != 1 {
+			t.Errorf("%q has not kept the row: %v", c.rename, err)
+		}
+	}
+}
+
 // In PostgreSQL the other session waits for each of these blocks.
 func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 	const (
@@ -109,7 +151,7 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		{repeatable + "TABLE top", "DROP VIEW top, w; " + views, "TABLE top", ""},
 		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
-		{"BEGIN; INSERT INTO t VALUES (2)", "ALTER TABLE t ALTER v SET DEFAULT 2 | UPDATE t SET v = 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
+		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)
 		f.admin.Do(fmt.Sprintf("SET lock_timeout = '1min'; CREATE SCHEMA s%d; %s; %s", i, path, setup))

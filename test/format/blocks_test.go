@@ -18,6 +18,7 @@ func TestABlockLosesNoWriteDuringAnUpgrade(t *testing.T) {
 	c.Node(1).AwaitServing()
 	block, other := c.Node(1).Connect(), c.Node(2).Connect()
 	const copyRows, retry = "BEGIN; INSERT INTO @_copy SELECT v FROM @; ", pgerr.SerializationFailure
+	const insert, volatile = "BEGIN; INSERT INTO @ VALUES (2, 2)", "ALTER TABLE @ ADD w float DEFAULT random()"
 	for i, c := range []struct {
 		before, others, after string // the others' transactions are separated by "|"
 		want                  pgerr.Code
@@ -27,6 +28,10 @@ func TestABlockLosesNoWriteDuringAnUpgrade(t *testing.T) {
 		{copyRows, "UPDATE @ SET v = 2", "ALTER TABLE @ DROP v; COMMIT", retry},
 		{copyRows + "ALTER TABLE @ DROP v", "TABLE @", "COMMIT", ""},
 		{"BEGIN; TABLE @; ALTER TABLE @ ADD w int", "INSERT INTO @ VALUES (2, 2)", "COMMIT", ""},
+
+		{insert, volatile + " | ALTER TABLE @ ALTER w SET DEFAULT 2", "COMMIT", retry},
+		{insert, volatile + " | ALTER TABLE @ ALTER w DROP DEFAULT | ALTER TABLE @ ALTER w TYPE text", "COMMIT", retry},
+		{insert, volatile + " | CREATE INDEX ON @ (w)", "COMMIT", ""},
 	} {
 		in := strings.NewReplacer("@", fmt.Sprint("t", i)).Replace
 		other.Do(in("CREATE TABLE @ (id int PRIMARY KEY, v int); CREATE TABLE @_copy (v int)"))

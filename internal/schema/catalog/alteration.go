@@ -275,14 +275,15 @@ func (t *Table) CannotFill(stored int) bool {
 
 // MayHaveLostDefault reports whether a row with that many columns, from before t was Rewritten, may lack a volatile
 // default that has since been converted. The catalog no longer has the default that the conversion expects.
-func (t *Table) MayHaveLostDefault(stored int) bool {
+// unmarked says that LaterDefault may be missing where it is due.
+func (t *Table) MayHaveLostDefault(stored int, unmarked bool) bool {
 	for i, c := range t.Rewritten.Conversions {
 		column, missing := &t.Columns[c.Slot], t.Rewritten.Missing[i]
-		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil || column.LaterDefault) {
+		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil || column.LaterDefault || unmarked) {
 			return true
 		}
 	}
-	return t.CannotFill(stored)
+	return t.CannotFill(stored) || unmarked && t.LacksDefaults(stored)
 }
 
 // abandonAlteration ends a failed Alteration. If rows may have been given values for its new columns,
