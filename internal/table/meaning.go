@@ -25,7 +25,7 @@ func (ms *meanings) check(published *catalog.Schema, matters func(catalog.Meanin
 		return nil
 	}
 	for _, m := range ms.list {
-		if matters(m) && m.IsLostIn(published) {
+		if matters(m) && m.IsLostIn(published, ms.list...) {
 			return errLostMeaning(m.Relation)
 		}
 	}

@@ -77,6 +77,16 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 	})
 }
 
+func TestViewsThatAreMadeAgainKeepTheirMeaning(t *testing.T) {
+	const read, top = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE top", "; CREATE VIEW top AS SELECT id FROM w"
+	const views, retry = "CREATE VIEW w AS SELECT id FROM t" + top, pgerr.SerializationFailure
+	runAcross(t, "CREATE TABLE t (id int, v int); CREATE TABLE log (id int); "+views, []acrossCase{
+		{read, "DROP VIEW top, w; " + views, "TABLE top; INSERT INTO log VALUES (1); COMMIT", ""},
+		{read, "DROP VIEW top, w; CREATE VIEW w AS SELECT v AS id FROM t" + top, "TABLE top", retry},
+		{read, "DROP VIEW top, w; ALTER TABLE t RENAME TO old; ALTER TABLE log RENAME TO t; " + views, "TABLE top", retry},
+	})
+}
+
 func TestAnOpenInsertMissesNoDefault(t *testing.T) {
 	const insert, retry = "BEGIN; INSERT INTO t (id) VALUES (2)", pgerr.SerializationFailure
 	const volatile = "ALTER TABLE t ADD w float DEFAULT random() "
@@ -137,9 +147,8 @@ func TestNoCommitUnderAnOldNameFollowsAReadUnderTheNew(t *testing.T) {
 // In PostgreSQL the other session waits for each of these blocks.
 func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 	const (
-		views = "CREATE VIEW w AS SELECT id FROM t; CREATE VIEW top AS SELECT id FROM w"
 		setup = `CREATE TABLE t (id int PRIMARY KEY, v int DEFAULT 1); INSERT INTO t VALUES (1); CREATE TABLE log (id int);
-			CREATE VIEW tagged AS SELECT 'log'::regclass; ` + views
+			CREATE VIEW tagged AS SELECT 'log'::regclass; CREATE VIEW w AS SELECT id FROM t`
 		repeatable = "BEGIN ISOLATION LEVEL REPEATABLE READ; "
 	)
 	f := startEmpty(t)
@@ -148,7 +157,6 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		before, other, after string
 		wrong                string // counts what is wrong once the block has committed; without it, the bug is a 40001
 	}{
-		{repeatable + "TABLE top", "DROP VIEW top, w; " + views, "TABLE top", ""},
 		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
 		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},

@@ -36,16 +36,17 @@ func (m Meaning) hasNameOf(other Meaning) bool {
 // Covers reports whether a later meaning is lost only if m is.
 func (m Meaning) Covers(later Meaning) bool {
 	sameName := func(a, b Column) bool { return a.Name == b.Name }
-	return m == later || m.Relation.ID == later.Relation.ID && sameQuery(m.Relation.View, later.Relation.View) &&
+	return m == later || m.Relation.ID == later.Relation.ID && sameQuery(m.Relation.View, later.Relation.View, nil) &&
 		(later.namespace == nil || m.hasNameOf(later) && slices.EqualFunc(m.Relation.Columns, later.Relation.Columns, sameName))
 }
 
 // IsLostIn reports whether the same words lead to other rows or columns in a later schema: because the relation's name or
 // a column's has passed to another, or a view has another query. A name that now means nothing misleads nobody.
-func (m Meaning) IsLostIn(s *Schema) bool {
+// used has the views under a view. Without them, one that has been made again counts as another.
+func (m Meaning) IsLostIn(s *Schema, used ...Meaning) bool {
 	was := m.Relation
 	is := cmp.Or(s.tables[was.ID], was)
-	if !sameQuery(was.View, is.View) {
+	if !s.keepsQuery(was.View, is.View, used) {
 		return true
 	}
 	if m.namespace == nil {
@@ -53,7 +54,7 @@ func (m Meaning) IsLostIn(s *Schema) bool {
 	}
 	if namespace := s.Object(m.namespace.FullName()); namespace != nil {
 		if heir := s.Object(Name{namespace.Inside(), was.Name}); heir != nil && heir.ID != was.ID {
-			return was.View == nil || !sameQuery(was.View, heir.View) || passesColumnName(was, heir)
+			return was.View == nil || !s.keepsQuery(was.View, heir.View, used) || passesColumnName(was, heir)
 		}
 	}
 	return is != was && passesColumnName(was, is)
@@ -70,7 +71,33 @@ func passesColumnName(was, is *Table) bool {
 	return false
 }
 
-func sameQuery(a, b *View) bool {
+// keepsQuery reports whether a view of s has an earlier one's query. The views under it may have been made again with theirs.
+func (s *Schema) keepsQuery(was, is *View, used []Meaning) bool {
+	if was == is {
+		return true
+	}
+	same := map[[2]TableID]bool{} // a view can be reached by many paths
+	var remade func(old, heir TableID) bool
+	remade = func(old, heir TableID) bool {
+		pair := [2]TableID{old, heir}
+		if same[pair] || s.tables[heir] == nil {
+			return same[pair]
+		}
+		for _, m := range used {
+			if m.Relation.ID != old {
+				continue
+			}
+			if same[pair] = m.Relation.View != nil && sameQuery(m.Relation.View, s.tables[heir].View, remade); !same[pair] {
+				break
+			}
+		}
+		return same[pair]
+	}
+	return sameQuery(was, is, remade)
+}
+
+// sameQuery asks remade, unless that is nil, whether a relation with another id stands for one that a reads.
+func sameQuery(a, b *View, remade func(old, heir TableID) bool) bool {
 	if a == b || a == nil || b == nil {
 		return a == b
 	}
@@ -80,6 +107,6 @@ func sameQuery(a, b *View) bool {
 				return false
 			}
 		}
-		return a.ID == b.ID && maps.EqualFunc(a.Reads, b.Reads, datum.Type.Same)
+		return (a.ID == b.ID || remade != nil && remade(a.ID, b.ID)) && maps.EqualFunc(a.Reads, b.Reads, datum.Type.Same)
 	})
 }
