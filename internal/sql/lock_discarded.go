@@ -42,3 +42,13 @@ func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
 	}
 	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
 }
+
+// checkCopies follows DDL in a block that had locked so many tables before it. If the block has written, it may have
+// copied a table that the statement has only now locked, and discards. A write before the lock would have missed that copy.
+func (b *txnBlock) checkCopies(ctx context.Context, before int) error {
+	if b.txn == nil || !b.txn.HasDDL() || !b.locks.HasRunAWrite() {
+		return nil
+	}
+	fenced := b.locks.Fenced()
+	return b.txn.CheckCopiesOf(ctx, fenced[min(before, len(fenced)):])
+}

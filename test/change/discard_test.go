@@ -66,6 +66,23 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 			f.want(rest, testcluster.Code(f.admin.Try(rest)), want)
 		})
 	}
+	for _, c := range []struct {
+		before, write, rest string
+		want                pgerr.Code
+	}{
+		{"CREATE TABLE copy AS TABLE t", insert, "DROP TABLE t", pgerr.SerializationFailure},
+		{"INSERT INTO log SELECT v FROM t", "DELETE FROM t", "TRUNCATE t", pgerr.SerializationFailure},
+		{"INSERT INTO log SELECT v FROM t", "UPDATE t SET v = 2", "ALTER TABLE t DROP v", pgerr.SerializationFailure},
+		{"INSERT INTO log SELECT v FROM t", "TABLE t", "ALTER TABLE t ADD w float DEFAULT random(); ALTER TABLE t DROP v; COMMIT", ""},
+		{"UPDATE t SET v = 2", "TABLE t", "ALTER TABLE t DROP v, ALTER id TYPE text; COMMIT", ""},
+		{"TABLE t", insert, "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v; COMMIT", ""},
+		{"TABLE t", insert, "LOCK t IN SHARE MODE; CREATE TABLE copy AS TABLE t; DROP TABLE t; COMMIT", ""},
+	} {
+		run("BEGIN; "+c.before, func(f *fixture, other *testcluster.Conn) {
+			other.Do(c.write)
+			f.want(c.rest, testcluster.Code(f.admin.Try(c.rest)), c.want)
+		})
+	}
 	run(serializable+"INSERT INTO log SELECT v FROM t; ALTER TABLE t DROP v", func(f *fixture, other *testcluster.Conn) {
 		other.Do("BEGIN; INSERT INTO t VALUES (2, 2)")
 		f.admin.Do("COMMIT")

@@ -1,0 +1,15 @@
+# A write between a copy and its drop was lost
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+A reading of the last release's manual found a promise that the table locks had taken away. At `READ COMMITTED`, a block copied a table, another client wrote it, and the block dropped it. That release gave 40001. With locks the block committed and the write was gone, as in PostgreSQL.
+
+If the block has written, a statement that both locks and discards a table now scans it for a write since the block's first read. Higher levels had that check already.
+
+We did not check every read from before a lock, as the last release did. That would fail a migration that looks at a busy table and then alters, backfills and drops a column, which is safe. So a copy that is followed by other DDL on its table, or that only the client holds, is as in PostgreSQL, and the changelog says so.
+The check is also left out if the block's own job has filled the rows, and it misses a deletion if the read is older than the retention.
+
+The cost is two scans under the lock, and 40001 for a block whose writes were no copy.
+
+Test: `TestAWriteComesAfterABlockThatWouldDiscardIt`.
