@@ -26,6 +26,9 @@ func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table)
 	if err := cmp.Or(d.checkNewDefaults(buffered, table), d.checkReplacedDefaults(buffered, table)); err != nil {
 		return err
 	}
+	if first := d.used.firstWriteTo(buffered).shared; first != nil && first.Revision < table.CopiedAt { // buffered has forgotten that if it has followed a rewrite
+		return catalog.ErrConflict(table.Name)
+	}
 	altered := table.Revision != buffered.Revision
 	if !altered && table.Target == nil || d.schema.Drafts(table.ID) {
 		return nil

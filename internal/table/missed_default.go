@@ -8,7 +8,6 @@ import (
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/expr"
 )
 
 func errMissedDefault(table *catalog.Table) error {
@@ -28,7 +27,7 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 	for slot := range table.Columns {
 		c := &table.Columns[slot]
 		addedBare := !c.Filled && (c.Missing == nil || c.Missing.Value.IsNull())
-		if hasDefault(c) && (slot < len(was) && !hasDefault(&was[slot]) || slot >= len(was) && addedBare) {
+		if c.GivesValue() && (slot < len(was) && !was[slot].GivesValue() || slot >= len(was) && addedBare) {
 			gained = append(gained, slot)
 		}
 	}
@@ -36,6 +35,7 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 }
 
 // checkReplacedDefaults fails if an inserted row may hold a default that another has replaced since, for the same reason.
+// That includes the lack of a default, and the new one may be gone again.
 func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *codec.Table) error {
 	now := d.schema.Published().TableByID(table.ID)
 	check := func(then *catalog.Table) error {
@@ -44,13 +44,12 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 		}
 		var replaced []int
 		for slot := range now.Columns {
-			if was := defaultAt(then, now, slot); hasDefault(&was) && hasDefault(&now.Columns[slot]) && !sameDefault(&was, &now.Columns[slot]) {
+			if now.Columns[slot].DefaultAt > then.Revision || now.HasNewDefault(slot, then) {
 				replaced = append(replaced, slot)
 			}
 		}
 		return d.checkInserted(buffered, table, replaced, func(slot int, value datum.Datum) bool {
-			was := defaultAt(then, now, slot).Default
-			return was == nil || was.Op != expr.Const || isValue(was, table.Columns[slot].Type, value)
+			return now.ColumnUnder(slot, then).MayDefaultTo(table.Columns[slot].Type, value)
 		})
 	}
 	err := check(d.used.firstWriteTo(buffered).shared)
@@ -60,41 +59,6 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 		}
 	}
 	return err
-}
-
-// defaultAt returns a column with the default that a row has got if it was inserted under an earlier definition.
-func defaultAt(then, now *catalog.Table, slot int) catalog.Column {
-	if slot < len(then.Columns) {
-		return then.Columns[slot]
-	}
-	return catalog.Column{Default: now.Columns[slot].Missing}
-}
-
-// sameDefault compares two defaults. It passes over what a change of type or the rename of a sequence does to one.
-func sameDefault(a, b *catalog.Column) bool {
-	if draws(a) || draws(b) {
-		return draws(a) && draws(b)
-	}
-	was, is := withoutCasts(a.Default), withoutCasts(b.Default)
-	if was.Op == expr.Const && is.Op == expr.Const {
-		return isValue(was, is.Type, is.Value)
-	}
-	return was.String() == is.String()
-}
-
-func draws(c *catalog.Column) bool {
-	return c.Sequence != nil || c.Default.Contains(func(e *expr.Expr) bool { _, ok := e.Sequence(); return ok })
-}
-
-func withoutCasts(e *expr.Expr) *expr.Expr {
-	for e.Op == expr.Cast && !e.Explicit {
-		e = e.Args[0]
-	}
-	return e
-}
-
-func isValue(constant *expr.Expr, t datum.Type, value datum.Datum) bool {
-	return constant.Value == value || !value.IsNull() && !constant.Value.IsNull() && datum.Format(constant.Type, constant.Value) == datum.Format(t, value)
 }
 
 // checkInserted fails if an inserted row has a value that has missed a default, in one of some columns.
@@ -122,8 +86,4 @@ func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table,
 func (u *usedDefinitions) mayHaveMissedDefault(rows *writeset.Table, now *catalog.Table) bool {
 	then := u.firstWriteTo(rows).shared
 	return u.wroteInUpgrade && then != nil && now.Revision > then.Revision+1
-}
-
-func hasDefault(c *catalog.Column) bool {
-	return !c.Hidden && (c.Sequence != nil || c.Default != nil && (c.Default.Op != expr.Const || !c.Default.Value.IsNull()))
 }

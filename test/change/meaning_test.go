@@ -114,9 +114,33 @@ func TestAnOpenInsertDoesNotCommitAReplacedDefault(t *testing.T) {
 		{insert, "ALTER TABLE t ADD w int DEFAULT 1 | ALTER TABLE t ALTER w SET DEFAULT 2", "COMMIT", retry},
 
 		{"BEGIN; INSERT INTO t (v) VALUES (5); UPDATE t SET n = 0", "ALTER TABLE t ALTER v SET DEFAULT 2", "INSERT INTO t DEFAULT VALUES; COMMIT", ""},
+		{insert, "ALTER TABLE t ADD a timestamp DEFAULT now(), ADD b timestamptz DEFAULT date '2020-01-01', ADD c char(3) DEFAULT 'a', ADD d serial", "COMMIT", ""},
 		{"BEGIN; TABLE t", "ALTER TABLE t ALTER at SET DEFAULT now() + '1 day'", "INSERT INTO t DEFAULT VALUES; COMMIT", ""},
 		{insert, "ALTER TABLE t ALTER v SET DEFAULT 1, ALTER at SET DEFAULT now(); ALTER SEQUENCE q RENAME TO r; ALTER TYPE e ADD VALUE 'b'", "COMMIT", ""},
 		{insert, "ALTER TABLE t ALTER v TYPE numeric, ALTER at TYPE date, ALTER n TYPE bigint", "COMMIT", ""},
+	})
+}
+
+func TestAnOpenInsertNoticesWhatHasComeAndGone(t *testing.T) {
+	const (
+		setup = `CREATE TABLE t (id int PRIMARY KEY, v int, d int DEFAULT 1, slug text); INSERT INTO t VALUES (1);
+			CREATE FUNCTION sync() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.v = new.id; RETURN new; END'`
+		insert, retry = "BEGIN; INSERT INTO t (id, slug) VALUES (2, 'two')", pgerr.SerializationFailure
+		trigger       = "CREATE TRIGGER s BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sync()"
+		convert       = "| ALTER TABLE t ALTER slug TYPE text USING (id + n)::text | ALTER TABLE t DROP n"
+	)
+	runAcross(t, setup, []acrossCase{
+		{insert, trigger + "| DROP TRIGGER s ON t", "COMMIT", retry},
+		{insert, trigger + "| ALTER TABLE t DISABLE TRIGGER s | ALTER TABLE t ALTER v TYPE numeric", "TABLE t; COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 2 | ALTER TABLE t ALTER v DROP DEFAULT", "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD w int; ALTER TABLE t ALTER w SET DEFAULT 2 | ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER d SET DEFAULT 2 | ALTER TABLE t ALTER d SET DEFAULT 1", "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD n serial" + convert, "COMMIT", retry},
+
+		{insert, "ALTER TABLE t ADD n int DEFAULT 1" + convert, "COMMIT", ""},
+		{insert, "ALTER TABLE t ALTER slug SET DEFAULT 'a' | ALTER TABLE t ALTER slug DROP DEFAULT", "COMMIT", ""},
+		{"BEGIN; " + trigger + "; COMMIT; " + insert, "ALTER TABLE t DISABLE TRIGGER s | ALTER TABLE t ENABLE TRIGGER s", "COMMIT", ""},
+		{"BEGIN; " + trigger + "; ALTER TABLE t ALTER d SET DEFAULT 2; COMMIT; " + insert, "DROP TRIGGER s ON t", "COMMIT", ""},
 	})
 }
 

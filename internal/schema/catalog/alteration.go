@@ -274,12 +274,20 @@ func (t *Table) CannotFill(stored int) bool {
 }
 
 // MayHaveLostDefault reports whether a row with that many columns, from before t was Rewritten, may lack a volatile
-// default that has since been converted. The catalog no longer has the default that the conversion expects.
+// default that has since been converted, or read by a conversion and dropped.
+// The catalog no longer has the default that the conversion expects.
 // unmarked says that LaterDefault may be missing where it is due.
 func (t *Table) MayHaveLostDefault(stored int, unmarked bool) bool {
+	mayHaveBeenFilled := func(slot int) bool { // a dropped column no longer says
+		c := &t.Columns[slot]
+		return slot >= stored && c.Dropped && (c.Missing == nil || c.Missing.Value.IsNull())
+	}
 	for i, c := range t.Rewritten.Conversions {
 		column, missing := &t.Columns[c.Slot], t.Rewritten.Missing[i]
 		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil || column.LaterDefault || unmarked) {
+			return true
+		}
+		if slices.ContainsFunc(c.Value.Columns(), mayHaveBeenFilled) {
 			return true
 		}
 	}

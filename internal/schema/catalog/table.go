@@ -50,7 +50,8 @@ type Table struct {
 	Revision   uint64      `json:",omitzero"`
 	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE
 	Rewritten  *Rewrite    `json:",omitempty"` // how its rows came to be in its primary index, if a job put them there
-	// CopiedAt is the Revision of its last change by a block that had copied it without a lock. A row that was written under an earlier one has missed the copy.
+	// CopiedAt is the Revision of its last change by a block that had copied it without a lock, or that
+	// enabled a trigger which is gone again. A row that was written under an earlier one has missed the copy.
 	CopiedAt uint64 `json:",omitzero"`
 
 	// Materialized is the query of a materialized view, which is otherwise a table. It cannot be read while it is Unpopulated.
@@ -92,6 +93,8 @@ type Column struct {
 	Filled  bool       `json:",omitzero"`
 	// LaterDefault says that the default is no longer the one that Filled it. It is set only since wire.V6.
 	LaterDefault bool `json:",omitzero"`
+	// DefaultAt is the table's Revision that last gave the column a new default. It is set only since wire.V6.
+	DefaultAt uint64 `json:",omitzero"`
 }
 
 // Identity says whether a column is GENERATED ... AS IDENTITY.

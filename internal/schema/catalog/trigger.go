@@ -45,6 +45,8 @@ type Trigger struct {
 
 	When  *Source `json:",omitempty"`
 	Reads []int   `json:",omitempty"` // the columns that When names
+	// EnabledAt is the Revision of its table since which it has fired.
+	EnabledAt uint64 `json:",omitzero"`
 }
 
 // Uses returns the ids of the objects that the trigger needs, besides its table.
