@@ -87,7 +87,8 @@ func (s *Schema) keepsQuery(was, is *View, used []Meaning) bool {
 			if m.Relation.ID != old {
 				continue
 			}
-			if same[pair] = m.Relation.View != nil && sameQuery(m.Relation.View, s.tables[heir].View, remade); !same[pair] {
+			same[pair] = m.Relation.View != nil && sameQuery(m.Relation.View, s.tables[heir].View, remade)
+			if !same[pair] {
 				break
 			}
 		}
