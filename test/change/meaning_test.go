@@ -1,6 +1,7 @@
 package change
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -76,6 +77,16 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 	})
 }
 
+func TestViewsThatAreMadeAgainKeepTheirMeaning(t *testing.T) {
+	const read, top = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE top", "; CREATE VIEW top AS SELECT id FROM w"
+	const views, retry = "CREATE VIEW w AS SELECT id FROM t" + top, pgerr.SerializationFailure
+	runAcross(t, "CREATE TABLE t (id int, v int); CREATE TABLE log (id int); "+views, []acrossCase{
+		{read, "DROP VIEW top, w; " + views, "TABLE top; INSERT INTO log VALUES (1); COMMIT", ""},
+		{read, "DROP VIEW top, w; CREATE VIEW w AS SELECT v AS id FROM t" + top, "TABLE top", retry},
+		{read, "DROP VIEW top, w; ALTER TABLE t RENAME TO old; ALTER TABLE log RENAME TO t; " + views, "TABLE top", retry},
+	})
+}
+
 func TestAnOpenInsertMissesNoDefault(t *testing.T) {
 	const insert, retry = "BEGIN; INSERT INTO t (id) VALUES (2)", pgerr.SerializationFailure
 	const volatile = "ALTER TABLE t ADD w float DEFAULT random() "
@@ -92,12 +103,76 @@ func TestAnOpenInsertMissesNoDefault(t *testing.T) {
 	})
 }
 
+func TestAnOpenInsertDoesNotCommitAReplacedDefault(t *testing.T) {
+	const insert, retry = "BEGIN; INSERT INTO t DEFAULT VALUES", pgerr.SerializationFailure
+	const setup = `CREATE TYPE e AS ENUM ('a'); CREATE SEQUENCE q;
+		CREATE TABLE t (id serial PRIMARY KEY, v int DEFAULT 1, at timestamp DEFAULT now(), x e DEFAULT 'a', n int DEFAULT nextval('q')); INSERT INTO t DEFAULT VALUES`
+	runAcross(t, setup, []acrossCase{
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 2 | UPDATE t SET v = 2", "COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER v TYPE text | ALTER TABLE t ALTER v SET DEFAULT 'two'", "TABLE t; COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER at SET DEFAULT now() + '1 day'", "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD w int DEFAULT 1 | ALTER TABLE t ALTER w SET DEFAULT 2", "COMMIT", retry},
+
+		{"BEGIN; INSERT INTO t (v) VALUES (5); UPDATE t SET n = 0", "ALTER TABLE t ALTER v SET DEFAULT 2", "INSERT INTO t DEFAULT VALUES; COMMIT", ""},
+		{insert, "ALTER TABLE t ADD a timestamp DEFAULT now(), ADD b timestamptz DEFAULT date '2020-01-01', ADD c char(3) DEFAULT 'a', ADD d serial", "COMMIT", ""},
+		{"BEGIN; TABLE t", "ALTER TABLE t ALTER at SET DEFAULT now() + '1 day'", "INSERT INTO t DEFAULT VALUES; COMMIT", ""},
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 1, ALTER at SET DEFAULT now(); ALTER SEQUENCE q RENAME TO r; ALTER TYPE e ADD VALUE 'b'", "COMMIT", ""},
+		{insert, "ALTER TABLE t ALTER v TYPE numeric, ALTER at TYPE date, ALTER n TYPE bigint", "COMMIT", ""},
+	})
+}
+
+func TestAnOpenInsertNoticesWhatHasComeAndGone(t *testing.T) {
+	const (
+		setup = `CREATE TABLE t (id int PRIMARY KEY, v int, d int DEFAULT 1, slug text); INSERT INTO t VALUES (1);
+			CREATE FUNCTION sync() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.v = new.id; RETURN new; END'`
+		insert, retry = "BEGIN; INSERT INTO t (id, slug) VALUES (2, 'two')", pgerr.SerializationFailure
+		trigger       = "CREATE TRIGGER s BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sync()"
+		convert       = "| ALTER TABLE t ALTER slug TYPE text USING (id + n)::text | ALTER TABLE t DROP n"
+	)
+	runAcross(t, setup, []acrossCase{
+		{insert, trigger + "| DROP TRIGGER s ON t", "COMMIT", retry},
+		{insert, trigger + "| ALTER TABLE t DISABLE TRIGGER s | ALTER TABLE t ALTER v TYPE numeric", "TABLE t; COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER v SET DEFAULT 2 | ALTER TABLE t ALTER v DROP DEFAULT", "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD w int; ALTER TABLE t ALTER w SET DEFAULT 2 | ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", retry},
+		{insert, "ALTER TABLE t ALTER d SET DEFAULT 2 | ALTER TABLE t ALTER d SET DEFAULT 1", "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD n serial" + convert, "COMMIT", retry},
+
+		{insert, "ALTER TABLE t ADD n int DEFAULT 1" + convert, "COMMIT", ""},
+		{insert, "ALTER TABLE t ALTER slug SET DEFAULT 'a' | ALTER TABLE t ALTER slug DROP DEFAULT", "COMMIT", ""},
+		{"BEGIN; " + trigger + "; COMMIT; " + insert, "ALTER TABLE t DISABLE TRIGGER s | ALTER TABLE t ENABLE TRIGGER s", "COMMIT", ""},
+		{"BEGIN; " + trigger + "; ALTER TABLE t ALTER d SET DEFAULT 2; COMMIT; " + insert, "DROP TRIGGER s ON t", "COMMIT", ""},
+	})
+}
+
+// Whoever finds a table under its new name may archive it, although the rename has not returned.
+func TestNoCommitUnderAnOldNameFollowsAReadUnderTheNew(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--lease", "1m"}}).Node(1)
+	writer, renamer, archiver := n.Connect(), n.Connect(), n.Connect()
+	for _, c := range []struct{ from, rename, to string }{
+		{"a", "ALTER TABLE a.t RENAME TO old", "a.old"}, {"b", "ALTER TABLE b.t SET SCHEMA public", "public.t"}, {"c", "ALTER SCHEMA c RENAME TO d", "d.t"},
+	} {
+		writer.Do(fmt.Sprintf("CREATE SCHEMA %s; CREATE TABLE %[1]s.t (id int)", c.from))
+		writer.Do("BEGIN; INSERT INTO " + c.from + ".t VALUES (1)")
+		committing, before := n.Point("table.commit"), version(n)
+		committing.HoldNext()
+		committed := writer.Go("COMMIT")
+		committing.AwaitHeld()
+		renamed := renamer.Go(c.rename)
+		(&fixture{T: t}).awaitVersion(n, before+1)
+		archiver.Fails(pgerr.UndefinedTable, "TABLE "+c.to)
+		committing.Release()
+		if err := errors.Join(<-committed, <-renamed); err != nil || archiver.Int("SELECT count(*) FROM "+c.to) != 1 {
+			t.Errorf("%q has not kept the row: %v", c.rename, err)
+		}
+	}
+}
+
 // In PostgreSQL the other session waits for each of these blocks.
 func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 	const (
-		views = "CREATE VIEW w AS SELECT id FROM t; CREATE VIEW top AS SELECT id FROM w"
 		setup = `CREATE TABLE t (id int PRIMARY KEY, v int DEFAULT 1); INSERT INTO t VALUES (1); CREATE TABLE log (id int);
-			CREATE VIEW tagged AS SELECT 'log'::regclass; ` + views
+			CREATE VIEW tagged AS SELECT 'log'::regclass; CREATE VIEW w AS SELECT id FROM t`
 		repeatable = "BEGIN ISOLATION LEVEL REPEATABLE READ; "
 	)
 	f := startEmpty(t)
@@ -106,11 +181,9 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		before, other, after string
 		wrong                string // counts what is wrong once the block has committed; without it, the bug is a 40001
 	}{
-		{repeatable + "TABLE top", "DROP VIEW top, w; " + views, "TABLE top", ""},
 		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
-		{repeatable + "TABLE t; TRUNCATE t", "INSERT INTO t VALUES (2)", "INSERT INTO log VALUES (1); COMMIT", "SELECT 1 - count(*) FROM t"},
-		{"BEGIN; INSERT INTO t VALUES (2)", "ALTER TABLE t ALTER v SET DEFAULT 2 | UPDATE t SET v = 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
+		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)
 		f.admin.Do(fmt.Sprintf("SET lock_timeout = '1min'; CREATE SCHEMA s%d; %s; %s", i, path, setup))
