@@ -217,6 +217,7 @@ This page is generated. [README.md](README.md) says how.
 | [2270](2270-a-commit-that-missed-a-trigger-fails.md) | A commit that has missed a trigger fails | current |
 | [2300](2300-a-victim-finds-its-deadlock-twice.md) | A victim finds its deadlock twice before it aborts | current. It corrects [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) for [1920](1920-a-waiter-keeps-its-place.md) |
 | [2534](2534-a-snapshot-lost-with-the-lease.md) | A statement that lost its snapshot with its node's lease was told not to retry | current |
+| [3004](3004-a-snapshot-lost-between-statements.md) | A block that lost its snapshot between two statements was told not to retry | current |
 
 ## Hot rows and skew
 
@@ -548,6 +549,7 @@ This page is generated. [README.md](README.md) says how.
 | [2371](2371-no-slower-load-but-a-lower-rate.md) | The load has not become slower, but the rate of many nodes has fallen | current. It adds to [2260](2260-the-first-fleet-of-format-6.md) |
 | [2380](2380-the-last-fleets-of-format-6.md) | What a request costs on 400 machines, and a build beyond memory | current |
 | [2584](2584-what-these-fixes-cost-the-main-job.md) | What the fixes from 5bde22ab to 1a2b514d cost the main job | current |
+| [3203](3203-what-the-second-batch-of-fixes-cost.md) | What the fixes from 335c6a24 to 9f16402e cost the main job | current |
 
 ## Bugs that independent checks found
 
@@ -1038,3 +1040,42 @@ This page is generated. [README.md](README.md) says how.
 | [2852](2852-a-cut-increment-ended-before-it-began.md) | A cut increment ended before it began | current |
 | [2853](2853-an-arriving-replica-is-no-copy.md) | An arriving replica is no copy | current |
 | [2854](2854-more-small-differences.md) | More small differences from PostgreSQL | current |
+| [3000](3000-the-unique-keys-of-a-commits-time.md) | The feed did not know the unique keys of a commit's time | current |
+| [3001](3001-a-circle-stopped-the-feed.md) | A circle of unique values stopped the feed | current |
+| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
+| [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
+| [3005](3005-lent-values-are-repaid.md) | A setval waited for values that nobody held any longer | current |
+| [3070](3070-a-stable-call-saw-its-expressions-writes.md) | A STABLE call saw the writes of its own expression | current |
+| [3071](3071-variables-lost-their-collation.md) | Variables lost COLLATE "C" | current |
+| [3072](3072-tg-argv-began-at-1.md) | TG_ARGV began at 1 after an operation | current |
+| [3073](3073-a-stored-row-went-by-position.md) | A stored ROW went by position after its table had changed | current |
+| [3074](3074-a-refresh-showed-its-view-empty.md) | A function found a materialized view empty during its REFRESH | current |
+| [3075](3075-an-unneeded-subquery-ran-a-function.md) | An unneeded subquery ran a writing function | current |
+| [3076](3076-an-overload-of-an-aggregate.md) | An overload of an aggregate was passed over | current |
+| [3077](3077-a-trigger-hid-a-duplicate.md) | A trigger hid a duplicate | current |
+| [3078](3078-a-dropped-constraint-judged-its-caller.md) | A constraint that a function had dropped judged its caller | current |
+| [3079](3079-functions-in-arguments-of-execute.md) | A function in an argument of EXECUTE got 42883 | current |
+| [3080](3080-dumps-keep-their-calls.md) | A dump or a restore could still redirect a call | current |
+| [3100](3100-a-blocks-truncate-locks-its-table.md) | A block's TRUNCATE emptied a later write | current |
+| [3101](3101-a-copy-in-the-client-missed-a-write.md) | A copy that the client held missed a write | current |
+| [3102](3102-a-copy-without-a-lock.md) | A copy without a lock lost writes | current |
+| [3103](3103-an-open-insert-kept-a-replaced-default.md) | An open insert kept a replaced default | current |
+| [3104](3104-a-commit-under-an-old-name.md) | A commit under an old name followed a read under the new | current |
+| [3105](3105-stacked-views-made-again.md) | Stacked views that were made again failed their readers | current |
+| [3106](3106-a-write-between-a-copy-and-its-drop.md) | A write between a copy and its drop was lost | current |
+| [3107](3107-a-trigger-came-and-went.md) | An open write missed a trigger or a default that came and went | current |
+| [3108](3108-a-conversion-read-a-dropped-default.md) | An open insert was converted from a dropped default | current |
+| [3200](3200-a-cut-name-kept-its-whole.md) | A prepared statement kept all of a name that had been cut | current |
+| [3201](3201-a-duplicate-of-a-locked-row.md) | A duplicate of a row that the statement had locked was called a conflict | current |
+| [3202](3202-a-message-of-ddl-counted-as-an-open-block.md) | Two DDL statements in one message counted as an open block | current |
+| [3204](3204-compare-an-index-that-nothing-betrays.md) | The upgrade left a spoiled index that the catalog did not betray | current |
+| [3205](3205-a-former-voter-was-still-needed.md) | A node was shown as no voter, or drained, while the time quorum still counted on it | current |
+| [3206](3206-equal-rows-stopped-a-restore.md) | Many equal rows stopped the restore of an increment | current |
+| [3207](3207-an-increment-followed-that-of-a-copy.md) | An increment followed one that was taken from a copy | current |
+| [3208](3208-a-small-shift-at-a-cold-start.md) | `restore --at` was off by up to half a second after a restart | current |
+| [3209](3209-a-restored-view-was-filled-in-utc.md) | A restore filled materialized views in UTC | current |
+| [3210](3210-a-restore-called-a-users-overload.md) | A restore called a user's overload, as a superuser | current |
+| [3211](3211-an-old-enum-became-a-built-in-type.md) | An earlier backup's enum was restored as a built-in type | current |
+| [3212](3212-healthy-with-a-removed-voter.md) | `status` was healthy while a removed node still voted | current |
+| [3213](3213-an-empty-node-whose-join-was-gone.md) | `status` misadvised an empty node whose `--join` was gone | current |
+| [3214](3214-no-split-after-many-dropped-indexes.md) | No shard could be split after 20,000 dropped indexes | current |
