@@ -136,3 +136,14 @@ func TestASuperuserRestoresItsOwnRole(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestARestoreReplacesNoFunction(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	conn.Do("CREATE FUNCTION rate() RETURNS int RETURN 1")
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN 2")
+	refused(t, "is not empty")(backup.Restore(t.Context(), options(c, dir)))
+	expect(t, conn, "SELECT rate()", "2")
+}

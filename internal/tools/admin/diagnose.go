@@ -259,7 +259,7 @@ func (s *survey) judgeWaits(r selfReport) {
 	} else if !r.Joined {
 		s.note(Degraded, fmt.Sprintf("%s has an empty directory, and waits to join a cluster.", s.name(r.Address)),
 			"If its cluster exists, start that cluster's other nodes.",
-			fmt.Sprintf("Only if there is none yet, found one: ledgerline init --addr %s", r.Address))
+			fmt.Sprintf("Only if there is none yet, found one, with --certs if it is secure: ledgerline init --addr %s", r.Address))
 	} else if len(awaited) > 0 {
 		command := "its usual command and --trust-disk"
 		if r.Command != nil {

@@ -158,13 +158,17 @@ func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named
 	if err != nil {
 		return err
 	}
+	routines, err := collect[named](ctx, conn, "SELECT proname::text FROM pg_proc WHERE pronamespace = 'public'::regnamespace")
+	if err != nil {
+		return err
+	}
 	scopes, err := collect[struct{ Kind, Name string }](ctx, conn, `SELECT 'database', datname::text FROM pg_database WHERE datname <> current_database()
 		UNION ALL SELECT 'schema', nspname::text FROM pg_namespace WHERE nspname !~ '^(public$|information_schema$|pg_)'`)
 	if len(scopes) > 0 {
 		return permanent{fmt.Errorf("the cluster is not empty: it has the %s %q; nothing has been written", scopes[0].Kind, scopes[0].Name)}
 	}
 	for _, d := range r.Definitions {
-		if slices.Contains(objectKinds, d.Kind) && slices.Contains(others, named{d.Name}) {
+		if slices.Contains(objectKinds, d.Kind) && slices.Contains(others, named{d.Name}) || d.Kind == "routine" && slices.Contains(routines, named{d.Name}) {
 			return permanent{fmt.Errorf("the cluster is not empty: it has an object named %q, as the backup has; nothing has been written", d.Name)}
 		}
 	}
