@@ -63,7 +63,7 @@ func (t *Table) forReading(withUniqueIndexes bool) *Table {
 	bare.Checks, bare.Alteration, bare.Rewritten, bare.Comment, bare.Revision, bare.CopiedAt = nil, nil, nil, "", 0, 0
 	bare.Columns, bare.Indexes, bare.Triggers = nil, nil, nil
 	for _, c := range t.Columns {
-		c.Default, c.Comment = nil, ""
+		c.Default, c.DefaultAt, c.Comment = nil, 0, ""
 		bare.Columns = append(bare.Columns, c)
 	}
 	for i, ix := range t.Indexes {
