@@ -77,7 +77,10 @@ func (d *derivation) addKeyIndexes(rows *writeset.Table, table *codec.Table) err
 		}
 		keys := shardapi.KeyIndex{ID: index.ID, LockedAs: index.LockedAs}
 		if confirms {
-			first.describeLocks(&keys, shared, index)
+			keys = d.used.describeLocks(rows, shared, index)
+		}
+		if keys.Rerouted && !d.hasKeptTraces() {
+			keys.Rewritten, keys.Rerouted = true, false
 		}
 		if compiled := table.Index(index.ID); keys.IsUnlocked() && compiled != nil {
 			if err := d.listUnlocked(&keys, rows, compiled); err != nil {
@@ -98,7 +101,7 @@ func (d *derivation) listUnlocked(keys *shardapi.KeyIndex, rows *writeset.Table,
 		if w.Table != rows || w.Row == nil {
 			continue
 		}
-		if then := d.used.sharedAt(rows, position); then != nil && (then.Primary().ID == index.ID || isInForce(then.Index(index.ID))) {
+		if guardsKeys(d.used.sharedAt(rows, position), index.ID) {
 			continue
 		}
 		key, err := w.Key, error(nil)
@@ -117,6 +120,19 @@ func (d *derivation) listUnlocked(keys *shardapi.KeyIndex, rows *writeset.Table,
 }
 
 // describeLocks says since when the transaction may have had keys of an index, and whether its locks on them count there.
+func (u *usedDefinitions) describeLocks(rows *writeset.Table, now *catalog.Table, index *catalog.Index) shardapi.KeyIndex {
+	keys, write := shardapi.KeyIndex{ID: index.ID, LockedAs: index.LockedAs}, u.firstWriteTo(rows)
+	write.describeLocks(&keys, now, index)
+	for _, later := range u.laterWrites { // these may have locked values in an index that is newer than the first
+		if later.rows == rows && later.shared != nil && !keys.IsUnlocked() && !guardsKeys(write.shared, index.ID) {
+			write.shared, write.snapshot = later.shared, keys.Since
+			write.describeLocks(&keys, now, index)
+		}
+	}
+	return keys
+}
+
+// describeLocks does that for the writes under one definition.
 func (f firstWrite) describeLocks(keys *shardapi.KeyIndex, now *catalog.Table, index *catalog.Index) {
 	keys.Since = f.snapshot
 	if index.ID == f.shared.Primary().ID || isInForce(f.shared.Index(index.ID)) {

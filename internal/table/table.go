@@ -81,6 +81,8 @@ type DB struct {
 	wideMemory                            *quota.Quota // see wideRows
 	wideParts                             *quota.Quota
 
+	keyWatches keyWatches
+
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64
 	lostRounds   sync.Map // the set of rounds to which this node has committed an objection
@@ -89,7 +91,7 @@ type DB struct {
 
 // New returns a DB. It has no goroutines of its own.
 func New(config Config) *DB {
-	return &DB{
+	db := &DB{
 		txns: config.Txns, clock: config.Clock, leases: config.Leases, version: config.Version, sequences: config.Sequences,
 		writeMemory:  quota.New(config.BufferBytes),
 		awaitHeap:    config.AwaitHeap,
@@ -100,6 +102,9 @@ func New(config Config) *DB {
 
 		wideParts: quota.New(maxWideParts),
 	}
+	db.keyWatches.open = map[*keyWatch]bool{}
+	db.leases.Watch(db.noteSchema)
+	return db
 }
 
 // Shards returns the number of shards in the cluster.

@@ -70,6 +70,7 @@ func (s *Statement) checkUnique(ctx context.Context, from int) error {
 				continue
 			}
 			buffered, table = w.Table, s.txn.db.compile(definition)
+			s.watchKeys(definition.ID)
 			buffered.NoteFirstCheck(s.start, table) // an action may have written under a later definition
 		}
 		if uniqueKeys, err = s.appendUniqueKeys(ctx, uniqueKeys, table, w); err != nil {

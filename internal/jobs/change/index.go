@@ -66,7 +66,12 @@ func (j indexJob) putRound(e *catalog.Edit, ix *catalog.Index) bool {
 
 // putState gives the index the job's state. If that is absent, it returns what is to be deleted from the shards.
 func (j indexJob) putState(e *catalog.Edit, before *catalog.Index, now base.Timestamp) *gcRecord {
-	e.SetIndex(j.Index, func(ix *catalog.Index) { ix.State, ix.ReadableAt = j.State, j.ReadableAt })
+	e.SetIndex(j.Index, func(ix *catalog.Index) {
+		ix.State = j.State
+		if j.Kind != dropIndex { // a block that is older than the index looks for rivals from that time on
+			ix.ReadableAt = j.ReadableAt
+		}
+	})
 	if j.State != catalog.Absent {
 		return nil
 	}

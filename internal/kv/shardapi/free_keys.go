@@ -19,8 +19,8 @@ type KeyIndex struct {
 	LockedAs base.IndexID // see Lock.LockedAs
 	// Since, unless it is 0, asks the shard to confirm that nobody else has had those keys. No rival has committed at or below it.
 	Since base.Timestamp
-	// These say that some were locked in another index, where that keeps nobody out any more. After a rewrite, the shard refuses
-	// what it cannot confirm. An index change must fail no write, so after one that has moved or replaced the index it refuses only for a rival that it finds.
+	// These say that some were locked in another index, where that keeps nobody out any more. With Rewritten, the shard refuses what it cannot confirm.
+	// An index change must fail no write. So Rerouted says that the gateway has held garbage collection back since before one moved or replaced the index.
 	Rewritten, Rerouted bool
 	Unlocked            []uint64 // the KeyDigest of each of those, in order
 }

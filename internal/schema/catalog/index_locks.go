@@ -21,8 +21,17 @@ func (ix *Index) InheritLocks(old *Index, version wire.Version) {
 // StandsFor reports whether one of t's unique indexes is an earlier one, or may have taken its place: by REINDEX, or by being made before that was dropped.
 func (t *Table) StandsFor(ix, earlier *Index) bool {
 	still := t.Index(earlier.ID)
-	return ix.LockName() == earlier.LockName() || (still == nil || !still.State.Reads()) &&
-		slices.ContainsFunc(ix.Keys, func(key Key) bool { return key.Expr.Equal(earlier.Keys[0].Expr) })
+	return ix.LockName() == earlier.LockName() || (still == nil || !still.State.Reads()) && ix.MayStandFor(earlier)
+}
+
+// MayStandFor reports whether StandsFor will hold if the earlier index is dropped.
+func (ix *Index) MayStandFor(earlier *Index) bool {
+	return ix.LockName() == earlier.LockName() || slices.ContainsFunc(ix.Keys, func(key Key) bool { return key.Expr.Equal(earlier.Keys[0].Expr) })
+}
+
+// SharesLocks reports whether a lock on a value in one index keeps others from it in both.
+func (ix *Index) SharesLocks(other *Index) bool {
+	return ix.LockName() == other.LockName() && ix.RoutesLike(other)
 }
 
 // RoutesLike reports whether two indexes on the same keys put each value on the same shard. Routing by range depends on the id.
