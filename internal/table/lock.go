@@ -62,7 +62,7 @@ func (l *lockSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
 		l.wide.release()
 		size := l.sizer.size(limit)
 		if len(l.waiting) == 0 {
-			read, err := l.rows.next(ctx, limit)
+			read, err := l.rows.next(l.txn.kv.BeforeLocking(ctx, l.how.Wait), limit)
 			if len(read) == 0 {
 				return nil, err
 			}

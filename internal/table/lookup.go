@@ -25,7 +25,11 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 	for size := l.sizer.size(limit); ; size = l.sizer.size(limit) {
 		l.wide.release()
 		if len(l.waiting) == 0 {
-			entries, err := l.entries.next(ctx, size)
+			reading := ctx
+			if l.locking {
+				reading = l.statement.txn.kv.BeforeLocking(ctx, l.path.Lock.Wait)
+			}
+			entries, err := l.entries.next(reading, size)
 			if len(entries) == 0 {
 				return nil, err
 			}

@@ -106,6 +106,13 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 	reply := &shardapi.LockReply{Locked: make([]shardapi.LockedEntry, 0, len(req.Locks))}
 	size := 0
 	for i, target := range req.Locks {
+		if holder := l.overdueHolder(req, target); holder != (shardapi.ID{}) {
+			if req.Wait != shardapi.SkipLocked {
+				return &shardapi.LockReply{Redirect: shardapi.Redirect{Redirected: true, Leader: l.host.transport.Self()}, Holder: holder}, nil
+			}
+			reply.Locked = append(reply.Locked, shardapi.LockedEntry{Skipped: true})
+			continue
+		}
 		entry, holder, err := l.lockOne(ctx, req, target, req.MayDeadlock || i > 0)
 		if err != nil {
 			return nil, err
@@ -241,14 +248,20 @@ func (l *leader) lockOne(ctx context.Context, req *shardapi.LockRequest, target 
 	return entry, holder, err
 }
 
-// readLocked waits for the intents under a lock, and returns the newest entry there.
-func (l *leader) readLocked(ctx context.Context, target shardapi.Lock) (entry shardapi.LockedEntry, err error) {
+// intentsUnder returns those that a lock's holder must wait for.
+func (l *leader) intentsUnder(target shardapi.Lock) []*intent {
 	span := shardapi.PrefixSpan(target.Index, target.Bytes)
 	blocks := func(in *intent) bool {
 		return in.changes.overlaps(span) || (target.Mode.IsOfRows() || target.Mode == shardapi.IfFree) && in.keepsLocked(span) ||
 			target.Mode == shardapi.ForUpdate && in.time != 0 && in.required.overlaps(span)
 	}
-	if err := l.awaitEnds(ctx, l.intents.matchingIn(blocks, span)); err != nil {
+	return l.intents.matchingIn(blocks, span)
+}
+
+// readLocked waits for the intents under a lock, and returns the newest entry there.
+func (l *leader) readLocked(ctx context.Context, target shardapi.Lock) (entry shardapi.LockedEntry, err error) {
+	span := shardapi.PrefixSpan(target.Index, target.Bytes)
+	if err := l.awaitEnds(ctx, l.intentsUnder(target)); err != nil {
 		return entry, err
 	}
 	var newest store.Version

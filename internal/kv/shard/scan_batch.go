@@ -43,9 +43,9 @@ func (h *Host) answerBatch(ctx context.Context, at base.Timestamp, scans []shard
 	}
 	return spreadAfter(0, len(bounds)-1, func(run int) error {
 		scans, answers := scans[bounds[run]:bounds[run+1]], answers[bounds[run]:bounds[run+1]]
-		redirect, err := h.serveAsLeader(scans[0].Shard, func(l *leader) error { return l.readPages(ctx, at, scans, answers) })
+		redirect, seen, err := h.serveRead(scans[0].Shard, func(l *leader) error { return l.readPages(ctx, at, scans, answers) })
 		for i := 0; redirect.Redirected && i < len(answers); i++ {
-			answers[i] = shardapi.Answer[shardapi.Page]{Redirect: redirect}
+			answers[i] = shardapi.Answer[shardapi.Page]{Redirect: redirect, Seen: seen}
 		}
 		return err
 	})

@@ -144,7 +144,9 @@ func (h *Host) serveAsLeader(shard base.ShardID, serve func(*leader) error) (red
 	return shardapi.Redirect{Redirected: true}, nil
 }
 
-func needsRedirect(err error) bool { return err == errNotLeader || err == errWaitTimeout }
+func needsRedirect(err error) bool {
+	return err == errNotLeader || err == errWaitTimeout || err == errOverdue
+}
 
 // atLeader is serveAsLeader for a request whose whole reply comes from one shard.
 func atLeader[R any, P shardapi.Reply[R]](h *Host, shard base.ShardID, serve func(*leader) (*R, error)) (reply *R, err error) {
@@ -191,7 +193,7 @@ func (h *Host) serveGet(ctx context.Context, _ base.NodeID, req *shardapi.ReadRe
 			n++
 		}
 		var found []shardapi.Answer[shardapi.Entry]
-		redirect, err := h.serveAsLeader(left[0].Shard, func(l *leader) (err error) {
+		redirect, seen, err := h.serveRead(left[0].Shard, func(l *leader) (err error) {
 			found, err = l.readKeys(ctx, at, left[:n], reply.Answers[len(reply.Answers):], &reply.Values)
 			return err
 		})
@@ -199,7 +201,7 @@ func (h *Host) serveGet(ctx context.Context, _ base.NodeID, req *shardapi.ReadRe
 			return nil, err
 		}
 		if redirect.Redirected {
-			found = slices.Repeat([]shardapi.Answer[shardapi.Entry]{{Redirect: redirect}}, n)
+			found = slices.Repeat([]shardapi.Answer[shardapi.Entry]{{Redirect: redirect, Seen: seen}}, n)
 		}
 		for i := range found {
 			size += len(found[i].Found.Value)
@@ -276,8 +278,11 @@ func endVote[T any](r *shardapi.ReadReply[T], c *clock.Clock) {
 
 func isLong(s *shardapi.Scan) bool { return s.MaxEntries == 0 || s.MaxEntries > smallPage }
 
-func (h *Host) answerScan(ctx context.Context, at base.Timestamp, scan *shardapi.Scan, answer *shardapi.Answer[shardapi.Page]) (err error) {
-	answer.Redirect, err = h.serveAsLeader(scan.Shard, func(l *leader) error { return l.readPage(ctx, at, scan, answer) })
+func (h *Host) answerScan(ctx context.Context, at base.Timestamp, scan *shardapi.Scan, answer *shardapi.Answer[shardapi.Page]) error {
+	redirect, seen, err := h.serveRead(scan.Shard, func(l *leader) error { return l.readPage(ctx, at, scan, answer) })
+	if redirect.Redirected {
+		answer.Redirect, answer.Seen = redirect, seen
+	}
 	withholdIfWide(scan, answer)
 	return err
 }

@@ -15,6 +15,9 @@ func (l *leader) pushedUpdate(ctx context.Context, req *shardapi.PushedUpdateReq
 	if err := l.awaitReadLease(ctx, req.ID.Time); err != nil {
 		return asReply(nil, err)
 	}
+	if in := l.intents.lastProposed(shardapi.PrefixSpan(req.Key.Index, req.Key.Bytes)); in != nil && in.isOverdue() {
+		return asReply(nil, &shardapi.Refusal{Reason: shardapi.LockHeld, Key: req.Key}) // only the ordinary way heeds lock_timeout
+	}
 	if l.locks.IsConfirmed(req.Key.Index, req.Key.Bytes) {
 		// The lock is confirmed: its holder has been told of it, and may keep it for as long as
 		// its client likes. As in PostgreSQL, an UPDATE whose WHERE does not match the row must

@@ -29,7 +29,7 @@ var (
 )
 
 // A Redirect is part of every reply. If Redirected is set, the request had no effect that matters,
-// the rest of the reply is empty, and the gateway should ask again: at Leader, unless that is 0.
+// the rest of the reply answers nothing, and the gateway should ask again: at Leader, unless that is 0.
 type Redirect struct {
 	Redirected bool
 	Leader     base.NodeID
@@ -208,6 +208,7 @@ type Answer[T any] struct {
 	Found T
 	// Seen is the timestamp of the newest version that affected the answer. The gateway does a
 	// commit wait for it before the client sees the answer.
+	// With a redirect it is 0, unless a commit whose outcome is overdue has held the read up.
 	Seen base.Timestamp
 }
 
@@ -361,7 +362,7 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 type LockReply struct {
 	Redirect
 	Locked []LockedEntry
-	Holder ID     // of the next lock, if that is why the reply stops short
+	Holder ID     // of the next lock, if that is why the reply stops short; with a redirect, one whose commit is overdue
 	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
 	Term   uint64 // the leader's
 }

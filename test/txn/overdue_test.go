@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// startInDoubt returns once one of two shards has prepared an update of the rows up to 20. of puts one of those
+// for each # of a statement, and for each @ another row of that shard. end lets the update commit.
+func startInDoubt(t *testing.T) (node *testcluster.Node, of func(string) string, end func()) {
+	node = testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--lease", "5m"}}).Node(1)
+	writer, conn := node.Connect(), node.Connect()
+	conn.Do("create table t (id int primary key, u int unique, n int, pad text); insert into t select i, i, 0 from generate_series(1, 40) i")
+	const onFirst = "(id) from t where ledgerline.shard_of('t', id) = 0"
+	of = strings.NewReplacer("#", conn.Text("select min"+onFirst), "@", conn.Text("select max"+onFirst)).Replace
+	between := node.Point("txn.between-prepares")
+	between.HoldNext()
+	done := writer.Go("begin; update t set n = 1, pad = repeat('x', 10000) where id <= 20; commit") // so large that each shard gets a call
+	between.AwaitHeld()
+	conn.Do("set statement_timeout = '500ms'")
+	awaitTrue(t, "the first shard to prepare", func() bool {
+		return testcluster.Code(conn.Try(of("select from t where id = #"))) == pgerr.QueryCanceled
+	})
+	return node, of, func() {
+		between.Release()
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAnImpatientStatementGivesUpOnACommitInDoubt(t *testing.T) {
+	t.Parallel()
+	node, of, end := startInDoubt(t)
+	conn := node.Connect()
+	for _, where := range []string{"id = #", "id = # and n >= 0", "u = #", "n = 0"} {
+		conn.Fails(pgerr.LockNotAvailable, of("select from t where "+where+" for update nowait"))
+	}
+	for id, want := range map[string]int64{"#": 0, "@": 1} {
+		if got := conn.Int(of("select count(*) from (select from t where id = " + id + " for update skip locked) s")); got != want {
+			t.Errorf("SKIP LOCKED gave %d rows for %s, want %d", got, id, want)
+		}
+	}
+	conn.Do("set lock_timeout = '10ms'")
+	for _, sql := range []string{"select from t where id = # for share", "delete from t where id = #", "update t set n = 9 where id = #", "update t set n = 9"} {
+		conn.Fails(pgerr.LockNotAvailable, of(sql))
+	}
+	conn.Do("set lock_timeout = '1s'") // long enough for the update to be pushed down
+	conn.Fails(pgerr.LockNotAvailable, of("update t set n = 9 where id = #"))
+
+	conn.Do("set lock_timeout = '10min'")
+	patient := conn.Go(of("begin; select from t where id = # for update; update t set n = n + 1 where id = #; commit"))
+	reader := node.Connect()
+	reader.Do("set lock_timeout = '10ms'; set statement_timeout = '1500ms'")
+	reader.Fails(pgerr.QueryCanceled, of("select from t where id = #")) // it waits for no lock
+	end()
+	if err := <-patient; err != nil || conn.Int(of("select n from t where id = # for update nowait")) != 2 {
+		t.Errorf("an update that had time to wait gave %v, or was lost", err)
+	}
+}
+
+// Each reads the row before it asks for its lock. See journal 3021.
+func TestKnownBugAScanWaitsForACommitInDoubt(t *testing.T) {
+	t.Parallel()
+	node, of, end := startInDoubt(t)
+	defer end()
+	conn := node.Connect()
+	conn.Fails(pgerr.LockNotAvailable, of("select from t where id = # and n >= 0 for update nowait"))
+	conn.Do("set statement_timeout = '2s'")
+	err := conn.Try("select from t for update skip locked")
+	if err != nil && testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, err)
+}
