@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -14,24 +15,18 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 	t.Parallel()
 	for _, steps := range []string{
 		"replace rivals reindex",
-		"replace rivals replace",
 		"replace rivals drop",
 		"replace rivals retention",
 		"replace rivals replace split retention",
 		"replace rivals rewrite",
 		"rewrite rivals read rewrite",
 		"rewrite rivals replace",
-		"rewrite rivals read truncate",
-		"failover rivals replace",
 		"reindex failover rivals reindex",
 	} {
 		t.Run(steps, func(t *testing.T) {
 			t.Parallel()
-			nodes := 1
-			if strings.Contains(steps, "failover") {
-				nodes = 4
-			}
-			cluster, gateway, conn := startWithGateway(t, nodes)
+			cluster, gateway := startForSteps(t, steps)
+			conn := gateway.Connect()
 			conn.Do(`create table t (id int primary key, u int); create unique index by_u on t (u);
 				create table work (id int); insert into t values (0, 0), (100, 100)`)
 			rivals := [][]string{
@@ -46,9 +41,9 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 			holders := make([]*testcluster.Conn, len(rivals))
 			failures := make([]error, len(rivals))
 			numbered := func(sql string, i int) string { return strings.ReplaceAll(sql, "#", fmt.Sprint(i+1)) }
-			inHolders := func(sql string, which ...int) {
-				for _, i := range which {
-					if i < len(holders) && failures[i] == nil {
+			inHolders := func(sql string) {
+				for i := range holders {
+					if failures[i] == nil {
 						if failures[i] = holders[i].Try(sql); failures[i] != nil {
 							holders[i].Do("rollback")
 						}
@@ -59,7 +54,6 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 				holders[i] = gateway.Connect()
 				holders[i].Do(numbered("begin; insert into work values (#); insert into t values (#, #)", i))
 			}
-			end := "commit"
 			for step := range strings.FieldsSeq(steps) {
 				switch step {
 				case "rivals":
@@ -85,12 +79,10 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 				case "retention":
 					offerToCollect(t, gateway, conn)
 				case "read":
-					inHolders("select from work", 0, 1, 3, bystander)
-				case "truncate":
-					end = "truncate t; commit"
+					inHolders("select from work")
 				}
 			}
-			inHolders(end, 0, 1, 3, bystander)
+			inHolders("commit")
 			for i, err := range failures {
 				if i == bystander && err != nil || i != bystander && testcluster.Code(err) != pgerr.SerializationFailure {
 					t.Errorf("beside %q, the block got %v", rivals[i], err)
@@ -103,10 +95,22 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 	}
 }
 
+func startForSteps(t *testing.T, steps string) (*testcluster.Cluster, *testcluster.Node) {
+	nodes := 1
+	switch {
+	case strings.Contains(steps, "retention"):
+		cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--lease", "10s", "--retention", "1s"}})
+		return cluster, cluster.Node(1)
+	case strings.Contains(steps, "failover"):
+		nodes = 4
+	}
+	cluster, gateway, _ := startWithGateway(t, nodes)
+	return cluster, gateway
+}
+
 // offerToCollect returns once the only node has collected the present tombstones, unless something holds them back.
 func offerToCollect(t *testing.T, node *testcluster.Node, conn *testcluster.Conn) {
 	now := conn.Text("select clock_timestamp()")
-	conn.Do("select ledgerline.set_retention('1 second')")
 	awaitTrue(t, "the retention to pass", func() bool {
 		return conn.Text("select clock_timestamp() > timestamptz '"+now+"' + interval '5 seconds'") == "t" // and a renewal of the lease
 	})
@@ -128,6 +132,23 @@ func TestABlockFindsARivalInTheSuccessorOfAnIndexThatIsNewerThanItself(t *testin
 	holder.Fails(pgerr.SerializationFailure, "commit")
 }
 
+func TestABlockFindsARivalInATableThatItTruncates(t *testing.T) {
+	t.Parallel()
+	_, node, conn := startWithGateway(t, 1)
+	holder := node.Connect()
+	conn.Do("create table t (id int primary key, pad int)")
+	for rival, want := range map[string]pgerr.Code{"7": pgerr.SerializationFailure, "8": ""} {
+		conn.Do("insert into t values (0) on conflict do nothing")
+		holder.Do("begin; insert into t values (7)")
+		conn.Do("alter table t alter pad type int using pad + 0")
+		conn.Do("insert into t values (" + rival + "); delete from t where id > 0")
+		holder.Do("table t; truncate t")
+		if err := holder.Try("commit"); testcluster.Code(err) != want {
+			t.Errorf("after another had the key %s, the commit gave %v", rival, err)
+		}
+	}
+}
+
 func TestASavepointRescuesABlockOnlyIfItUndoesTheContestedKey(t *testing.T) {
 	t.Parallel()
 	_, node, conn := startWithGateway(t, 1)
@@ -142,4 +163,24 @@ func TestASavepointRescuesABlockOnlyIfItUndoesTheContestedKey(t *testing.T) {
 		holder.Do("rollback to " + savepoint)
 	}
 	holder.Do("insert into t values (7, 7); commit")
+}
+
+// The new leader cannot tell that the tombstone which it may have collected was of another key. See journal 3022.
+func TestKnownBugAFailoverFailsAnInsertThatIsOlderThanTheRetention(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Flags: []string{"--lease", "10s", "--retention", "1s"}})
+	gateway := cluster.Node(int(cluster.Nodes[0].Connect().Int("select id from ledgerline.nodes order by replicas limit 1")))
+	holder, conn := gateway.Connect(), gateway.Connect()
+	conn.Do("create table work (id int primary key); insert into work values (0)")
+	holder.Do("begin; insert into work values (7)")
+	restartLeader(t, cluster, conn)
+	conn.Do("delete from work where id = 0")
+	outlastRetention(t, conn)
+	collected := cluster.Node(int(conn.Int("select min(leader) from ledgerline.shards"))).Point("shard.collected")
+	collected.AwaitHits(collected.Hits() + 2)
+	err := holder.Try("commit")
+	if err != nil && testcluster.Code(err) != pgerr.SerializationFailure {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, err)
 }
