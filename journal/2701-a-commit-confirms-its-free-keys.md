@@ -19,8 +19,7 @@ The independent check's script then showed the same for the mark of a commit on 
 **Two regressions** were found by a check of the fix. Every key of a rebuilt index was in doubt, so a block failed for taking a value that another had freed before. The gateway now lists the keys that it took before it knew of the index: `TestABlockMayTakeAValueThatWasFreedAfterItsIndexChanged`.
 And a replica's record had 64 slots, so deletions in other tables failed a load. It is now exact: `TestADeletionInAnotherIndexPutsNoLoadInDoubt`.
 
-**Still open.** That record does not outlast a restart. And a rival's trace is missed after a second rebuild, or if the block truncates the rewritten table: `TestKnownBugARivalBetweenTwoRewritesIsForgotten`.
-A block would have to lock and check its keys each time that it follows. That was not tried.
+**Still open.** That record does not outlast a restart ([3022](3022-a-failover-fails-an-old-insert.md)). A rival's trace was also missed after a second rebuild, or if the block truncated the rewritten table, until [3020](3020-a-block-looks-in-each-index-that-it-leaves.md).
 
 **Rejected.** A leader's history of grants overflows in a load, and lacks lone inserts. A tombstone in the index itself would fail serializable readers, and reach the feed and the builds.
 A mark that begins with its hash, as the others do, cannot be found by a leader. So a split copies these to every child.

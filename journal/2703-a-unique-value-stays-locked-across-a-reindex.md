@@ -12,7 +12,7 @@ The older name comes first. Otherwise a waiter would hold the new one, which the
 
 **Still open.** That works only if the value stays on its shard. It does not in an index that is routed by range or gets another routing, nor if a new index replaces a dropped one.
 There the commit looks for a rival's traces ([2701](2701-a-commit-confirms-its-free-keys.md)), and an upsert gets 40001 in place of 23505: `TestKnownBugAReindexThatMovesAValueFailsAnOpenUpsert`.
-After the retention, or another rebuild, the traces are gone. To refuse then would fail every long block for an index change, against P4b: `TestKnownBugARivalInAReplacedIndexIsForgotten`.
+[3020](3020-a-block-looks-in-each-index-that-it-leaves.md) finds those traces after the retention too, and after another rebuild.
 
 **Weighed by argument.** To lock on the old routing's shard too costs each insert two more round trips, for good. A job that copied the locks would miss those of a slow statement, and would hide a loss from their holder.
 

@@ -7,5 +7,5 @@ Subject: Bugs that independent checks found.
 
 **The cause.** A leader waits for the intents under a lock, whatever the request says.
 
-**It is still open:** `TestKnownBugNowaitWaitsForACommitInDoubt`. No fix was tried. To end that wait would help only a statement that names its rows by key. Any other, such as a queue's,
+**It was left open** until [3021](3021-nowait-gives-up-on-an-overdue-commit.md). To end that wait would help only a statement that names its rows by key. Any other, such as a queue's,
 first reads them at its snapshot, and that read waits for the same intent. So reads and pushed-down updates would have to carry the patience too.
