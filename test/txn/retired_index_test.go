@@ -44,7 +44,8 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 			inHolders := func(sql string) {
 				for i := range holders {
 					if failures[i] == nil {
-						if failures[i] = holders[i].Try(sql); failures[i] != nil {
+						failures[i] = holders[i].Try(sql)
+						if failures[i] != nil {
 							holders[i].Do("rollback")
 						}
 					}
