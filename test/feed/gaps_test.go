@@ -134,3 +134,20 @@ func TestOverlappingCommitsWithDDLDoNotStopTheFeed(t *testing.T) {
 	}
 	finishSecond()
 }
+
+func TestWritesArriveWhoseTransactionThenTakesTheirTableAway(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	c := subscribe(t, conn, "p", "FOR ALL TABLES WITH (publish = 'insert, update, delete')")
+	c.start(n)
+	for last, more := range map[string]string{"TRUNCATE t": "", "TRUNCATE t; INSERT INTO t VALUES (4, 0)": ", insert t 4|0", "DROP TABLE t": "", "ALTER TABLE t SET UNLOGGED": ""} {
+		conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
+		conn.Do("INSERT INTO t VALUES (1, 0)")
+		c.expect(conn, "insert t 1|0")
+		conn.Do("INSERT INTO t VALUES (2, 0)")
+		c.expect(conn, "insert t 2|0")
+		conn.Do("BEGIN; UPDATE t SET v = 1 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (3, 0); " + last + "; COMMIT")
+		c.expect(conn, "delete t 2|NULL, update t 1|1, insert t 3|0"+more)
+		conn.Do("DROP TABLE IF EXISTS t")
+	}
+}

@@ -87,9 +87,14 @@ func (t *Table) forReading(withUniqueIndexes bool) *Table {
 	return &bare
 }
 
-// CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes the same stored rows.
+// CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes the same stored rows,
+// and does not take them out of the change feed.
 func (s *Schema) CanPrecede(next *Table) bool {
-	return next != nil && (!next.IsTable() || next.Primary().ID == s.tables[next.ID].Primary().ID)
+	if next == nil || !next.IsTable() {
+		return next != nil
+	}
+	old := s.tables[next.ID]
+	return next.Primary().ID == old.Primary().ID && (old.Unlogged || !next.Unlogged)
 }
 
 // Reverted returns a private schema, for reading only, in which some objects have definitions that Outdated has returned.

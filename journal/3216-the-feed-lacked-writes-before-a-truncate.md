@@ -1,0 +1,15 @@
+# The feed lacked a transaction's writes before its TRUNCATE
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+An independent check published everything but truncations, as for an archive. A block updated, deleted and inserted rows, and then truncated the table, dropped it or made it unlogged. Nothing arrived. PostgreSQL sends all three.
+
+There were two causes. A commit left out its writes to an index that it was itself giving up, as no statement could read them. And a new definition is dated before its transaction's rows, so that those were rows of an unlogged table.
+
+The commit now stores such rows, without index entries, in place of the checks that it made for them. `SET UNLOGGED` is dated after the rows.
+To store them only for a published table would save work, but publications are not in the catalog, and one can be made at any time.
+
+The cost is that those rows are written, and count toward the commit's size. They are still left out if the block has also rewritten the table, or added a column to it.
+
+Test: `TestWritesArriveWhoseTransactionThenTakesTheirTableAway`.
