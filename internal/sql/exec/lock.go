@@ -165,7 +165,10 @@ func (l *locker) recheck(row lockedRow) (bool, error) {
 }
 
 func (l *locker) passes(row lockedRow, rechecks []plan.Recheck) (bool, error) {
-	for _, recheck := range rechecks {
+	for at, recheck := range rechecks {
+		if recheck.Rerun != nil {
+			return l.passesRerun(row, recheck.Rerun, rechecks[at+1:])
+		}
 		ok, err := l.passes(row, recheck.Within)
 		if ok {
 			ok, err = recheck.Condition.Keeps(&l.x.Env, slices.Concat(row.values, row.chosen))

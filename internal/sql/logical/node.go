@@ -64,9 +64,10 @@ type Filter struct {
 
 // Project yields only the columns that it computes.
 type Project struct {
-	Input Node
-	Exprs []*expr.Expr
-	IDs   []int
+	Input  Node
+	Exprs  []*expr.Expr
+	IDs    []int
+	OfFrom bool // it is a select list, and Input is no more than its FROM and WHERE
 }
 
 // Extend passes on the rows of Input, with more columns that it computes once for each.

@@ -37,7 +37,8 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 	if err := c.checkComparable(b.binder); err != nil {
 		return Result{}, err
 	}
-	node := b.where(c.node, c.where)
+	from := b.where(c.node, c.where)
+	node := from
 	if c.grouped(b) {
 		var err error
 		if node, err = b.group(c, node); err != nil {
@@ -60,7 +61,9 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 		node = b.sorted(c, node)
 		return b.projected(c, c.withoutDuplicates(node, c.targets)), nil
 	}
-	return b.finish(c, node), nil
+	result := b.finish(c, node)
+	result.targets.OfFrom = node == from
+	return result, nil
 }
 
 // checkComparable checks the types of what the query sorts and groups by.

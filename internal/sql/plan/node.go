@@ -267,10 +267,18 @@ type Recheck struct {
 	Condition *expr.Expr
 	// Computes has the columns of a LATERAL subquery, which are computed again if the condition holds.
 	Computes []logical.Assignment
-	// Outer marks the condition of a left join. A row that fails it, or those Within its right side, stays, with NULL in the slots Nullable.
+	// Outer marks a left join. A row that fails those Within it stays, with NULL in the slots Nullable.
 	Outer    bool
 	Within   []Recheck
 	Nullable []int
+	Rerun    *Rerun // in place of all the above
+}
+
+// A Rerun is a LATERAL query that runs again for a changed row. One of its rows that passes the later Rechecks goes into Slots.
+type Rerun struct {
+	Root     Node
+	Bindings []Binding
+	Slots    []int
 }
 
 // Insert adds a row for each row of Input, and yields the rows that it wrote.

@@ -17,13 +17,16 @@ import (
 //
 // Any other subquery in an expression is evaluated afresh, at the snapshot. A LATERAL one that only filters
 // and computes is part of the join: its conditions are tested again, and its columns computed again.
+// A LATERAL UNION ALL runs again. The other set operations keep their values.
 
 type recheck struct {
 	condition *expr.Expr
+	afresh    bool  // none of its subqueries counts as a join
 	ids       []int // of the columns that are then computed
 	values    []*expr.Expr
-	nullable  map[int]bool // for a left join, the columns of its right side
-	within    []recheck    // and the rechecks inside that
+	nullable  map[int]bool   // for a left join, the columns of its right side
+	within    []recheck      // and the rechecks inside that, followed by its condition
+	union     *logical.Union // that runs again
 }
 
 // rechecksOf returns the conditions of a FROM and its WHERE, in the order in which they apply, and a
@@ -46,6 +49,10 @@ func (p *planner) rechecksOf(node logical.Node) (logical.Node, []recheck) {
 		if p.isPlainLateral(node) {
 			return p.rechecksOfLateral(*node)
 		}
+	case *logical.Union:
+		if p.runsAgain(node) {
+			return node, []recheck{{union: node}}
+		}
 	}
 	return node, nil
 }
@@ -63,13 +70,14 @@ func (p *planner) rechecksOfJoin(join logical.Join) (_ logical.Node, list []rech
 	}
 	if p.isPlainLateral(join.Right) {
 		join.Right, within = p.rechecksOf(join.Right)
-		if !hasNoFrom(join.Right) { // a row that had no partner gets none
+		if !p.keepsNoRow(join.Right) { // a row that had no partner gets none
 			matched := p.binder.NewColumn("", "", trueConst.Type)
 			join.Right = &logical.Extend{Input: join.Right, Exprs: []*expr.Expr{trueConst}, IDs: []int{matched}}
 			within = slices.Insert(within, 0, recheck{condition: p.column(matched)})
 		}
 	}
-	return &join, append(list, recheck{condition: join.On, nullable: logical.Describe(join.Right).Defines, within: within})
+	within = append(within, recheck{condition: join.On, afresh: true})
+	return &join, append(list, recheck{nullable: logical.Describe(join.Right).Defines, within: within})
 }
 
 func (p *planner) rechecksOfLateral(project logical.Project) (_ logical.Node, list []recheck) {
@@ -87,13 +95,34 @@ func (p *planner) rechecksOfLateral(project logical.Project) (_ logical.Node, li
 // isPlainLateral reports whether a FROM item reads the others, and PostgreSQL would merge it into their join.
 func (p *planner) isPlainLateral(node logical.Node) bool {
 	d := logical.Describe(node)
-	if project, ok := node.(*logical.Project); ok {
-		node = project.Input
+	if d.HasEffects || !slices.ContainsFunc(d.Free, p.isLocal) {
+		return false
 	}
-	return !d.HasEffects && slices.ContainsFunc(d.Free, p.isLocal) && onlyFilters(node)
+	if project, ok := node.(*logical.Project); ok {
+		return project.OfFrom && !p.hasBuriedCondition(project.Input, d.Defines, false)
+	}
+	return onlyFilters(node)
 }
 
-// onlyFilters reports whether there is no more than a WHERE between a select list and its FROM.
+// hasBuriedCondition reports whether a LATERAL subquery with some columns of its own reads the other FROM items
+// in a condition that is at or beneath an outer join or a semi-join. PostgreSQL cannot merge such a one.
+func (p *planner) hasBuriedCondition(node logical.Node, own map[int]bool, beneath bool) bool {
+	isLateral := func(id int) bool { return !own[id] && p.isLocal(id) }
+	switch node := node.(type) {
+	case *logical.Filter:
+		beneath = beneath || slices.ContainsFunc(node.Condition.Conjuncts(), func(e *expr.Expr) bool {
+			return p.isSemiJoin(e) && readsAny(e, own)
+		})
+		return beneath && slices.ContainsFunc(node.Condition.Columns(), isLateral) || p.hasBuriedCondition(node.Input, own, beneath)
+	case *logical.Join:
+		beneath = beneath || node.Kind != logical.InnerJoin
+		return beneath && slices.ContainsFunc(node.On.Columns(), isLateral) ||
+			p.hasBuriedCondition(node.Left, own, beneath) || p.hasBuriedCondition(node.Right, own, beneath)
+	}
+	return false
+}
+
+// onlyFilters reports whether a node, beneath its conditions, neither groups, sorts, limits nor repeats rows.
 func onlyFilters(node logical.Node) bool {
 	switch node := node.(type) {
 	case *logical.Filter:
@@ -104,12 +133,19 @@ func onlyFilters(node logical.Node) bool {
 	return true
 }
 
-func hasNoFrom(node logical.Node) bool {
+func (p *planner) runsAgain(node *logical.Union) bool {
+	return p.isPlainLateral(node) && !logical.Describe(node).Locks
+}
+
+// keepsNoRow reports whether the recheck of a LATERAL subquery needs no row from the first time.
+func (p *planner) keepsNoRow(node logical.Node) bool {
 	switch node := node.(type) {
 	case *logical.Project:
-		return hasNoFrom(node.Input)
+		return p.keepsNoRow(node.Input)
 	case *logical.Filter:
-		return hasNoFrom(node.Input)
+		return p.keepsNoRow(node.Input)
+	case *logical.Union:
+		return p.runsAgain(node)
 	}
 	values, ok := node.(*logical.Values)
 	return ok && len(values.Rows) == 1
@@ -122,6 +158,9 @@ func readBy(list []recheck, n need) need {
 			if n.has(id) {
 				n = n.reading(c.values[i])
 			}
+		}
+		if c.union != nil {
+			n.columns = union(n.columns, logical.Describe(c.union).Free)
 		}
 		n = readBy(c.within, n.reading(c.condition))
 	}
@@ -137,7 +176,39 @@ func (p *planner) isSemiJoin(e *expr.Expr) bool {
 		e.Volatility() != expr.Volatile && slices.ContainsFunc(e.Columns(), p.isLocal)
 }
 
-// lowerRecheck returns a Recheck for the rows of r.
+// lowerRechecks returns Rechecks for the rows of r, which must meet some later conditions too. A query that runs again
+// is given those that concern it, as it was the first time: they narrow its scans, and may guard its columns.
+func (p *planner) lowerRechecks(list []recheck, r relation, later []*expr.Expr) []Recheck {
+	lowered := make([]Recheck, len(list))
+	for i, c := range slices.Backward(list) {
+		lowered[i] = p.lowerRecheck(c, r)
+		var own []*expr.Expr
+		switch {
+		case c.union != nil:
+			own, later = partition(later, func(e *expr.Expr) bool { return overlap(e.Columns(), c.union.IDs) })
+			lowered[i].Rerun = p.rerun(c.union, own, r)
+		case c.nullable != nil:
+			own, later = partition(later, func(e *expr.Expr) bool { return readsAny(e, c.nullable) })
+			own, _ = partition(own, func(e *expr.Expr) bool { return rejectsNulls(e, c.nullable) })
+			lowered[i].Within = p.lowerRechecks(c.within, r, own)
+		case c.ids != nil:
+			definitions := substitutionOf(c.ids, c.values)
+			later, _ = partition(later, definitions.allows)
+			later = definitions.applyAll(later)
+		}
+		for _, e := range c.condition.Conjuncts() {
+			if pushable(e) {
+				later = append(later, e)
+			}
+		}
+	}
+	return lowered
+}
+
+func readsAny(e *expr.Expr, columns map[int]bool) bool {
+	return slices.ContainsFunc(e.Columns(), func(id int) bool { return columns[id] })
+}
+
 func (p *planner) lowerRecheck(c recheck, r relation) (lowered Recheck) {
 	for i, id := range c.ids {
 		if slot, ok := r.slots[id]; ok {
@@ -145,10 +216,7 @@ func (p *planner) lowerRecheck(c recheck, r relation) (lowered Recheck) {
 		}
 	}
 	if c.nullable != nil {
-		lowered.Condition, lowered.Outer = p.lower(c.condition, r.slots), true
-		for _, inner := range c.within {
-			lowered.Within = append(lowered.Within, p.lowerRecheck(inner, r))
-		}
+		lowered.Outer = true
 		for id := range c.nullable {
 			if slot, ok := r.slots[id]; ok {
 				lowered.Nullable = append(lowered.Nullable, slot)
@@ -159,7 +227,7 @@ func (p *planner) lowerRecheck(c recheck, r relation) (lowered Recheck) {
 	var conjuncts []*expr.Expr
 	for _, e := range c.condition.Conjuncts() {
 		switch {
-		case !p.isSemiJoin(e):
+		case c.afresh || !p.isSemiJoin(e):
 			conjuncts = append(conjuncts, p.lower(e, r.slots))
 		case e.Op != expr.Not:
 			conjuncts = append(conjuncts, p.forBothVersions(e, r))
@@ -167,6 +235,20 @@ func (p *planner) lowerRecheck(c recheck, r relation) (lowered Recheck) {
 	}
 	lowered.Condition = expr.NewAnd(conjuncts...)
 	return lowered
+}
+
+func (p *planner) rerun(node *logical.Union, where []*expr.Expr, r relation) *Rerun {
+	var ids, slots []int
+	for _, id := range node.IDs {
+		if slot, ok := r.slots[id]; ok {
+			ids, slots = append(ids, id), append(slots, slot)
+		}
+	}
+	query := &logical.Filter{Input: node, Condition: expr.NewAnd(where...)}
+	free, _ := partition(logical.Describe(query).Free, p.isLocal)
+	again, params := p.withParams(free, func() relation { return p.result(logical.Result{Node: query, IDs: ids}) })
+	p.noteIndexes(again.node)
+	return &Rerun{Root: again.node, Bindings: p.bindings(params, p.columns(free), r.slots), Slots: slots}
 }
 
 // forBothVersions returns a subquery like e, of which one row must match both versions of the outer row.

@@ -80,9 +80,7 @@ func (p *planner) lockJoined(input logical.Node, order []expr.SortKey, targets [
 		}
 		lock.Targets = append(lock.Targets, LockTarget{target.Scan.Table, target.Mode, target.Wait, slots})
 	}
-	for _, recheck := range rechecks {
-		lock.Rechecks = append(lock.Rechecks, p.lowerRecheck(recheck, r))
-	}
+	lock.Rechecks = p.lowerRechecks(rechecks, r, nil)
 	r.Cost, r.sorted = r.Cost+r.Rows*float64(len(targets))*lookupCost, false
 	return r.with(lock)
 }
