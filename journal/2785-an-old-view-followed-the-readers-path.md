@@ -15,4 +15,4 @@ The test found a second place: a temporary sequence of that name made a `REFRESH
 
 Test: `TestTheLiteralsOfAnEarlierReleasesViewIgnoreTheReadersPath`.
 
-**Still open:** those releases stored no cast for a literal that only its context makes a `regtype`, or an array of names. Only binding the view finds it, so the binder would have to qualify it (`TestKnownBugAnOldViewsNameWithoutACastFollowsTheReadersPath`).
+**Left to [3044](3044-an-old-views-name-without-a-cast.md):** those releases stored no cast for a literal that only its context makes a `regtype`, or an array of names. Only binding the view finds it.

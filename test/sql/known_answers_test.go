@@ -12,14 +12,13 @@ import (
 func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1).Connect()
-	conn.Do(`CREATE TABLE events (kind text, ref text); INSERT INTO events VALUES ('user', '1'), ('page', '/p'); SET my.kind = 'user';
-		CREATE TABLE times (at timestamptz PRIMARY KEY); INSERT INTO times VALUES (now())`)
+	conn.Do(`CREATE TABLE events (kind text, ref text); INSERT INTO events VALUES ('user', '1'), ('page', '/p');
+		CREATE FUNCTION parse(ref text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE n int = ref; BEGIN RETURN n; END'`)
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT host('::1.2.3.4')", "::1.2.3.4"},
 		{"SELECT masklen(cidr '224')", "4"},
-		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, ref::int AS id FROM events) e", "1 1"},
-		{"SELECT count(*) FROM events WHERE ref::int > 0 AND kind = current_setting('my.kind')", "1"},
-		{"SELECT count(*) FROM times WHERE at < date '300000-01-01'", "1"},
+		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, parse(ref) AS id FROM events) e", "1 1"},
+		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, (SELECT ref::int) AS id FROM events) e", "1 1"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {

@@ -117,7 +117,7 @@ func (c *Context) refresh(s *pg.RefreshMatViewStmt) error {
 	if s.SkipData {
 		return nil
 	}
-	view, err := logical.StoredView(c.Schema(), t, &c.Env.Meter)
+	view, err := c.System.StoredView(c.Schema(), t, &c.Env.Meter)
 	c.Fill = logical.Fill(c.Schema(), t, view.Query)
 	return err
 }

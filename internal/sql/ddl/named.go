@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -44,7 +43,7 @@ func (r nameLiterals) spellOut(query *pg.Node) {
 
 // withCasts returns a view's query, or nil, with the casts that an earlier release stored only for a single regclass.
 func (c *Context) withCasts(t *catalog.Table) *catalog.View {
-	if t.Query() == nil || !c.mayHaveNameTypes(t.Query()) {
+	if t.Query() == nil || !logical.MayHaveNameTypes(c.Schema(), t.Query()) {
 		return t.Query()
 	}
 	view, names := *t.Query(), nameLiterals{}
@@ -57,16 +56,6 @@ func (c *Context) withCasts(t *catalog.Table) *catalog.View {
 	}
 	return t.Query() // whoever reads the view gets the error
 }
-
-// mayHaveNameTypes spares most views from being bound by every DROP.
-func (c *Context) mayHaveNameTypes(view *catalog.View) bool {
-	return nameTypeSources.MatchString(view.Query) || slices.ContainsFunc(view.Relations, func(b catalog.Binding) bool {
-		under := c.Schema().ObjectByID(b.ID)
-		return under != nil && slices.ContainsFunc(under.Columns, func(column catalog.Column) bool { return column.Type.Kind.IsReg() })
-	})
-}
-
-var nameTypeSources = regexp.MustCompile(`regclass|regtype|pg_typeof`)
 
 // relationNamed returns the record that has a relation or an enum, or nil.
 func (c *Context) relationNamed(name catalog.Name) *catalog.Table {

@@ -2,6 +2,7 @@ package logical
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 var sequenceFunctions = []string{"nextval", "currval", "setval"}
@@ -29,13 +31,45 @@ type NameVisitor struct {
 
 // QualifyLiterals makes the names in a query's literals mean the same under any search path.
 func QualifyLiterals(schema *catalog.Schema, path catalog.Path, query *pg.Node) {
-	NameVisitor{Schema: schema, Path: path, Visit: func(name catalog.Name) string {
+	qualifier(schema, path).Walk(query)
+}
+
+func qualifier(schema *catalog.Schema, path catalog.Path) NameVisitor {
+	return NameVisitor{Schema: schema, Path: path, Visit: func(name catalog.Name) string {
 		if strings.HasPrefix(name.Local, "pg_") { // it may mean a system catalog
 			return ""
 		}
 		return schema.Qualified(name)
-	}}.Walk(query)
+	}}
 }
+
+// QualifyUncast is QualifyLiterals for those of a stored view that only their context makes names. An earlier
+// release has stored them without a cast, so the query has to be bound. The Builder stays unused.
+func (b *Builder) QualifyUncast(schema *catalog.Schema, view *catalog.Table, query *pg.SelectStmt) {
+	binder, types := *b.binder, map[int32]datum.Type{}
+	binder.OnLiteral = func(location int32, _ string, value *expr.Expr) {
+		if value.Type.Kind == datum.RegClass || value.Type.Kind == datum.RegType {
+			types[location] = value.Type
+		}
+	}
+	tree := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
+	_, _ = NewBuilder(&binder, b.catalog).Statement(tree) // whoever reads the view gets the error
+	syntax.Each(tree, func(n *pg.Node) {
+		if t, found := types[n.GetAConst().GetLocation()]; found && n.GetAConst() != nil {
+			qualifier(schema, schema.HomeOf(view)).operand(n, t)
+		}
+	})
+}
+
+// MayHaveNameTypes spares most views from being bound in search of such literals.
+func MayHaveNameTypes(schema *catalog.Schema, view *catalog.View) bool {
+	return nameTypeSources.MatchString(view.Query) || slices.ContainsFunc(view.Relations, func(b catalog.Binding) bool {
+		under := schema.ObjectByID(b.ID)
+		return under != nil && slices.ContainsFunc(under.Columns, func(column catalog.Column) bool { return column.Type.Kind.IsReg() })
+	})
+}
+
+var nameTypeSources = regexp.MustCompile(`regclass|regtype|pg_typeof`)
 
 // Walk visits the names in a query.
 func (v NameVisitor) Walk(query *pg.Node) {

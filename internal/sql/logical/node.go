@@ -330,6 +330,7 @@ type Description struct {
 	Volatile       bool  // running it twice is not the same as running it once
 	Locks          bool  // it has a FOR UPDATE
 	HasEffects     bool  // it is volatile for another reason than that
+	MaySet         bool  // outside its subqueries, it calls something that could change a setting
 	NeedsTime      bool  // it calls one of timeFunctions
 	// Arbitrary says that its rows can depend on the order in which tables are read, as they do when
 	// a LIMIT or a row_number meets ties. Parts of two runs then need not make up the result of any one.
@@ -363,6 +364,9 @@ func (d *Description) add(node Node) {
 			d.Reads[id] = true
 		}
 		d.HasEffects = d.HasEffects || e.Volatility() == expr.Volatile
+		d.MaySet = d.MaySet || d.HasEffects && e.Contains(func(part *expr.Expr) bool {
+			return part.Op == expr.Call && part.Func.Volatility == expr.Volatile && !part.Func.ReadsSetting()
+		})
 		d.NeedsTime = d.NeedsTime || e.Contains(func(part *expr.Expr) bool {
 			return part.Op == expr.Call && slices.Contains(timeFunctions, part.Func.Name)
 		})
@@ -373,7 +377,9 @@ func (d *Description) add(node Node) {
 	case *Insert, *Modify:
 		d.HasEffects = true
 	case *Function:
-		d.HasEffects = d.HasEffects || slices.ContainsFunc(node.Calls, func(call Call) bool { return call.Volatile })
+		if slices.ContainsFunc(node.Calls, func(call Call) bool { return call.Volatile }) {
+			d.HasEffects, d.MaySet = true, true
+		}
 	case *Limit, *Distinct, *Window:
 		d.Arbitrary = true
 	case *Aggregate:

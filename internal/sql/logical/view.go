@@ -165,6 +165,9 @@ func (b *Builder) DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (t
 		return "", false, err
 	}
 	QualifyLiterals(schema, schema.HomeOf(view), tree) // a dump is loaded with an empty search_path
+	if MayHaveNameTypes(schema, view.Query()) {
+		b.QualifyUncast(schema, view, tree.GetSelectStmt())
+	}
 	exact = b.exposeLaterColumns(schema, view, tree)
 	// A column that has been added is in the way only if the query would take it for one that it means.
 	inTheWay := syntax.Contains(tree, func(*pg.A_Star) bool { return true }) ||

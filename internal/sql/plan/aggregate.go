@@ -12,11 +12,14 @@ import (
 func (p *planner) aggregate(node *logical.Aggregate, n need) relation {
 	keys, results := substitutionOf(node.IDs, node.Keys), node.IDs[len(node.Keys):]
 	onKeys := func(e *expr.Expr) bool {
-		return len(node.Keys) > 0 && pushable(e) && !overlap(e.Columns(), results) && keys.allows(e)
+		return len(node.Keys) > 0 && p.sinks(e) && !overlap(e.Columns(), results) && keys.allows(e)
 	}
 	return p.filtered(n, onKeys, func(n need) relation {
 		p.estimatesRows = p.estimatesRows || n.limit > 0 && len(n.order) > 0
 		node, where := throughProject(*node, keys.applyAll(n.where))
+		if input, definitions := p.postponed(node.Input, append(node.Exprs(), where...)); definitions != nil {
+			node, where = regrouped(node, input, definitions), definitions.applyAll(where)
+		}
 		below := need{where: where}.reading(node.Exprs()...)
 		input := p.build(node.Input, below)
 		r := p.grouped(&node, input)
@@ -40,9 +43,14 @@ func throughProject(node logical.Aggregate, where []*expr.Expr) (logical.Aggrega
 	if !every(append(node.Exprs(), where...), definitions.allows) {
 		return node, where
 	}
-	node.Input, node.Keys = project.Input, definitions.applyAll(node.Keys)
+	return throughProject(regrouped(node, project.Input, definitions), definitions.applyAll(where))
+}
+
+// regrouped returns a grouping of another input, given the definitions of the columns that this lacks.
+func regrouped(node logical.Aggregate, input logical.Node, definitions substitution) logical.Aggregate {
+	node.Input, node.Keys = input, definitions.applyAll(node.Keys)
 	node.Aggregates = mapAggregates(node.Aggregates, definitions.apply)
-	return throughProject(node, definitions.applyAll(where))
+	return node
 }
 
 func mapAggregates(calls []expr.Aggregate, f func(*expr.Expr) *expr.Expr) []expr.Aggregate {

@@ -36,9 +36,9 @@ func (p *planner) build(node logical.Node, n need) relation {
 		}
 		return p.join(node, n)
 	case *logical.Join:
-		return p.join(node, n)
+		return p.joinThenCompute(node, n)
 	case *logical.Project:
-		return p.projectJoining(node, n)
+		return p.projectJoining(p.mergeIntoProject(node), n)
 	case *logical.Aggregate:
 		return p.aggregate(node, n)
 	case *logical.Window:
@@ -48,7 +48,7 @@ func (p *planner) build(node logical.Node, n need) relation {
 		r.sorted = isPrefix(n.order, node.Keys)
 		return r
 	case *logical.Union:
-		return p.filtered(n, pushable, func(n need) relation { return p.union(node, n) })
+		return p.filtered(n, p.sinks, func(n need) relation { return p.union(node, n) })
 	case *logical.Function:
 		return p.filtered(n, none, func(need) relation { return p.function(p.withKeys(node, n.where)) })
 	case *logical.With:
@@ -132,7 +132,7 @@ func (p *planner) function(node *logical.Function) relation {
 
 func (p *planner) project(node *logical.Project, n need) relation {
 	definitions := substitutionOf(node.IDs, node.Exprs)
-	takes := func(e *expr.Expr) bool { return e.Volatility() != expr.Volatile && definitions.allows(e) }
+	takes := func(e *expr.Expr) bool { return p.isMovable(e) && definitions.allows(e) }
 	return p.filtered(n, takes, func(n need) relation {
 		var ids []int
 		var exprs []*expr.Expr
@@ -260,7 +260,7 @@ func (p *planner) window(node *logical.Window, n need) relation {
 	}
 	keys = append(keys, node.Order...)
 	dropsPartitions := func(e *expr.Expr) bool {
-		return pushable(e) && every(e.Columns(), func(id int) bool { return slices.Contains(partitioning, id) })
+		return p.sinks(e) && every(e.Columns(), func(id int) bool { return slices.Contains(partitioning, id) })
 	}
 	return p.filtered(n, dropsPartitions, func(n need) relation {
 		below := need{columns: n.columns, where: n.where}.reading(node.Exprs()...)
@@ -414,5 +414,26 @@ func (p *planner) isCostly(e *expr.Expr) bool {
 			return true
 		}
 	}
-	return e.Func.Volatility == expr.Volatile
+	return e.Func.Volatility == expr.Volatile && !(e.Func.ReadsSetting() && p.keepsSettings)
+}
+
+// isMovable reports whether it makes no difference when, and how often, e is evaluated for a row.
+func (p *planner) isMovable(e *expr.Expr) bool {
+	return p.withFixedSettings(e).Volatility() != expr.Volatile
+}
+
+// sinks is pushable for a condition that moves down the tree, though perhaps not as far as the shards.
+func (p *planner) sinks(e *expr.Expr) bool { return pushable(p.withFixedSettings(e)) }
+
+// withFixedSettings is for judging e. If the statement changes no setting, a call that reads one counts as its arguments do.
+func (p *planner) withFixedSettings(e *expr.Expr) *expr.Expr {
+	if !p.keepsSettings || !p.plan.HasEffects {
+		return e
+	}
+	return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		if part.Op != expr.Call || !part.Func.ReadsSetting() {
+			return nil
+		}
+		return &expr.Expr{Op: expr.Coalesce, Type: part.Type, Args: part.Args}
+	})
 }

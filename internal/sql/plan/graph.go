@@ -298,7 +298,7 @@ func (g *joinGraph) place() {
 	}
 	for _, e := range g.where {
 		switch members := g.membersOf(e); {
-		case e.Volatility() == expr.Volatile, len(members) == 1 && runsSubqueryPerRow(e):
+		case !g.isMovable(e), len(members) == 1 && runsSubqueryPerRow(e):
 			g.last = append(g.last, e)
 		case len(members) == 0:
 			g.members[0].where = append(g.members[0].where, e)

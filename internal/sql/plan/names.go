@@ -77,7 +77,7 @@ func (in *Input) Relation(name *pg.RangeVar) (relation logical.Relation, err err
 	switch t := in.Schema.Object(full); {
 	case t != nil && t.IsTable():
 	case t != nil && t.View != nil:
-		relation.View, err = logical.StoredView(in.Schema, t, &in.Env.Meter)
+		relation.View, err = in.System.StoredView(in.Schema, t, &in.Env.Meter)
 		return relation, err
 	default:
 		if found, ok := in.Schema.Sequence(full); ok {

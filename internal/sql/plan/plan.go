@@ -143,10 +143,11 @@ type Input struct {
 
 type planner struct {
 	Input
-	binder     bind.Binder
-	plan       Plan
-	subqueries []*logical.Subquery
-	hasWith    bool
+	binder        bind.Binder
+	plan          Plan
+	subqueries    []*logical.Subquery
+	hasWith       bool
+	keepsSettings bool // the statement calls nothing that could change one
 
 	outer    map[int]int // the parameter of each column that comes from outside the node being planned
 	origins  map[int]origin
@@ -299,7 +300,9 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	p.subqueries, p.plan.Subplans = builder.Subqueries, make([]*Subplan, len(builder.Subqueries))
 	described := logical.Describe(result.Node)
 	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, p.plan.NeedsTime || described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
+	p.keepsSettings = !described.MaySet
 	for _, sub := range builder.Subqueries {
+		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
 	}
 	_, p.hasWith = result.Node.(*logical.With)

@@ -197,7 +197,7 @@ func (p *planner) lowerRechecks(list []recheck, r relation, later []*expr.Expr) 
 			later = definitions.applyAll(later)
 		}
 		for _, e := range c.condition.Conjuncts() {
-			if pushable(e) {
+			if p.sinks(e) {
 				later = append(later, e)
 			}
 		}

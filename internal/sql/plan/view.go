@@ -16,6 +16,15 @@ func (s *System) ViewBuilder(schema *catalog.Schema, view *catalog.Table) *logic
 	return logical.NewBuilder(&bind.Binder{NoParams: true, Functions: s.Functions, Enums: in.Enums(schema), Routines: in.Routines(schema), Pins: bind.PinTo(view.Query().Routines)}, unexpanded{in})
 }
 
+// StoredView is logical.StoredView for a query that is to run. No name in its literals depends on the search path.
+func (s *System) StoredView(schema *catalog.Schema, t *catalog.Table, meter *expr.Meter) (*logical.View, error) {
+	view, err := logical.StoredView(schema, t, meter)
+	if err == nil && logical.MayHaveNameTypes(schema, t.Query()) {
+		s.ViewBuilder(schema, t).QualifyUncast(schema, t, view.Query)
+	}
+	return view, err
+}
+
 // unexpanded is a Catalog in which a stored view is a virtual table.
 type unexpanded struct{ *Input }
 

@@ -52,9 +52,12 @@ func (e *Expr) keepsAll(env *Env, row []datum.Datum) (kept bool, err error) {
 // isSelfContained reports whether an evaluation of e leaves no trace, even if it fails half way.
 func (e *Expr) isSelfContained() bool {
 	return !e.Contains(func(part *Expr) bool {
-		return part.Op == Subquery || part.Op == Call && (part.Func.Routine != 0 || part.Func.Volatility == Volatile)
+		return part.Op == Subquery || part.Op == Call && (part.Func.Routine != 0 || part.Func.Volatility == Volatile && !part.Func.ReadsSetting())
 	})
 }
+
+// ReadsSetting reports whether f is current_setting. That has no effect, and is volatile only so that it is not computed ahead of its row.
+func (f *Func) ReadsSetting() bool { return f.Name == "current_setting" && f.Routine == 0 }
 
 // MayFail reports whether e could fail for some rows and not for others. In doubt it does.
 func (e *Expr) MayFail() bool {
@@ -107,6 +110,19 @@ func (e *Expr) takesAnyValue(arg int) bool {
 	return true
 }
 
+// EvalToCompare is Eval for one side of a comparison.
+func (e *Expr) EvalToCompare(env *Env) (datum.Datum, error) {
+	d, failure := e.Eval(env, nil)
+	if failure == nil || e.Op != Cast || !pgerr.Is(failure, pgerr.DatetimeFieldOverflow) {
+		return d, failure
+	}
+	date, err := e.Args[0].Eval(env, nil)
+	if err != nil {
+		return d, failure
+	}
+	return e.withArgs([]*Expr{NewConst(date, e.Args[0].Type)}).asFarDate(env, nil, failure)
+}
+
 // asFarDate is given the failure of a comparison's operand. A date that is too late to be cast
 // to a timestamp compares as later than all of them, and as earlier than infinity.
 func (e *Expr) asFarDate(env *Env, row []datum.Datum, failure error) (datum.Datum, error) {
@@ -114,7 +130,7 @@ func (e *Expr) asFarDate(env *Env, row []datum.Datum, failure error) (datum.Datu
 	if !toTimestamp || !e.Args[0].Type.Is(datum.Date) || !IsDataError(failure) || !e.isSelfContained() || e.Args[0].Contains(isComparison) {
 		return datum.Null, failure
 	}
-	if date, err := e.Args[0].eval(env, row); err != nil || date.Int() < 0 {
+	if date, err := e.Args[0].Eval(env, row); err != nil || date.Int() < 0 {
 		return datum.Null, failure
 	}
 	return datum.NewInt(math.MaxInt64 - 1), nil
@@ -130,7 +146,16 @@ var againstInfinity = [...]Op{Equal: Greater, NotEqual: LessEqual, Less: Less, L
 
 // foldFarDate is given the failure of folding e's operands. It folds a comparison with such a date.
 func (f folder) foldFarDate(e *Expr, failure error) (*Expr, error) {
-	if !e.Op.IsComparison() {
+	if !e.Op.IsComparison() || !pgerr.Is(failure, pgerr.DatetimeFieldOverflow) {
+		return nil, failure
+	}
+	e, err := e.mapArgs(func(arg *Expr) (*Expr, error) {
+		if arg.Op != Cast || !arg.Args[0].Type.Is(datum.Date) || arg.Contains(isComparison) {
+			return arg, nil
+		}
+		return arg.mapArgs(f.fold)
+	})
+	if err != nil {
 		return nil, failure
 	}
 	varies := func(arg *Expr) bool { return arg.Op != Const && (arg.Op != Cast || arg.Args[0].Op != Const) }
@@ -143,7 +168,7 @@ func (f folder) foldFarDate(e *Expr, failure error) (*Expr, error) {
 	}
 	for i, op := range [2]Op{e.Op.Flip(), e.Op} {
 		date := e.Args[i]
-		if isBound := date.Op == Cast && date.Args[0].Op == Param && !f.planning && date.Args[0].Index < len(f.env.Params); varies(date) && !isBound {
+		if varies(date) {
 			continue
 		}
 		if _, err := date.eval(f.env, nil); err == nil {

@@ -1,0 +1,149 @@
+package plan
+
+import (
+	"slices"
+
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/value/expr"
+)
+
+// PostgreSQL merges a view or a subquery that only filters and computes into the query that reads it. Its columns are then
+// computed where they are used, and do not fail on a row that a join drops or a CASE passes over. We do so with those that may fail.
+
+// A postponer takes such columns out of a FROM clause. The subqueries pass on what they are computed from instead.
+type postponer struct {
+	*planner
+	definitions substitution // of the columns that have been taken out
+	tooLarge    bool
+}
+
+// A setting says what is around a FROM item.
+type setting struct {
+	nullable bool           // an outer join may put NULLs in its place
+	readers  []logical.Node // the items that may be lateral to it
+}
+
+// postponed returns a FROM clause without those columns, and their definitions, which it must be possible to put into some readers.
+func (p *planner) postponed(from logical.Node, readers []*expr.Expr) (logical.Node, substitution) {
+	x := postponer{planner: p}
+	if node := x.from(from, setting{}); len(x.definitions) > 0 && !x.tooLarge && every(readers, x.definitions.allows) {
+		return node, x.definitions
+	}
+	return from, nil
+}
+
+// mergeIntoProject makes a projection compute the postponed columns of its input.
+func (p *planner) mergeIntoProject(node *logical.Project) *logical.Project {
+	input, definitions := p.postponed(node.Input, node.Exprs)
+	if definitions == nil {
+		return node
+	}
+	return &logical.Project{Input: input, Exprs: definitions.applyAll(node.Exprs), IDs: node.IDs}
+}
+
+// joinThenCompute plans a join for a reader that is no projection, and so needs the postponed columns from it.
+func (p *planner) joinThenCompute(node *logical.Join, n need) relation {
+	input, definitions := p.postponed(node, n.where)
+	if definitions == nil {
+		return p.join(node, n)
+	}
+	own := logical.Describe(node).Defines
+	ids, _ := partition(n.reading(n.where...).reading(logical.SortExprs(n.order)...).columns, func(id int) bool { return own[id] })
+	return p.project(&logical.Project{Input: input, Exprs: definitions.applyAll(p.columns(ids)), IDs: ids}, n)
+}
+
+// from returns the node itself if it has nothing to postpone.
+func (x *postponer) from(node logical.Node, s setting) logical.Node {
+	switch node := node.(type) {
+	case *logical.Filter:
+		if input := x.from(node.Input, s); input != node.Input {
+			return &logical.Filter{Input: input, Condition: x.apply(node.Condition)}
+		}
+	case *logical.Sort:
+		if input := x.from(node.Input, s); input != node.Input {
+			sort := &logical.Sort{Input: input, Keys: slices.Clone(node.Keys)}
+			for i, key := range node.Keys {
+				sort.Keys[i].Expr = x.apply(key.Expr)
+			}
+			return sort
+		}
+	case *logical.Window:
+		if input := x.from(node.Input, s); input != node.Input {
+			window := *node
+			window.Input = input
+			window.Rewrite(x.apply)
+			return &window
+		}
+	case *logical.Join:
+		left := x.from(node.Left, setting{s.nullable || node.Kind == logical.FullJoin, append(s.readers, node.Right)})
+		right := x.from(node.Right, setting{s.nullable || node.Kind != logical.InnerJoin, s.readers})
+		if left != node.Left || right != node.Right {
+			return &logical.Join{Kind: node.Kind, Left: left, Right: right, On: x.apply(node.On)}
+		}
+	case *logical.CTEScan:
+		if _, isPlain := node.CTE.Node.(*logical.Project); isPlain && node.CTE.Inline {
+			inlined := &logical.Project{Input: node.CTE.Node, Exprs: x.columns(node.CTE.IDs), IDs: node.IDs}
+			if project := x.selectList(inlined, s); project != inlined {
+				return project
+			}
+		}
+	case *logical.Project:
+		if node.OfFrom {
+			return x.selectList(node, s)
+		}
+	}
+	return node
+}
+
+func (x *postponer) apply(e *expr.Expr) *expr.Expr {
+	if x.tooLarge = x.tooLarge || !x.definitions.allows(e); x.tooLarge {
+		return e
+	}
+	return x.definitions.apply(e)
+}
+
+func (x *postponer) selectList(node *logical.Project, s setting) *logical.Project {
+	if x.fail(x.Env.Step(len(node.Exprs) * conditionWork)); x.err != nil {
+		return node
+	}
+	merged, rest, passed := x.mergeIntoProject(node), &logical.Project{}, substitution{}
+	if !slices.ContainsFunc(merged.Exprs, (*expr.Expr).MayFail) {
+		return node
+	}
+	own, lateral := logical.Describe(merged.Input).Defines, []int(nil)
+	for _, reader := range s.readers {
+		lateral = append(lateral, logical.Describe(reader).Free...)
+	}
+	for i, e := range merged.Exprs {
+		id := merged.IDs[i]
+		if !e.MayFail() || !runsOnShards(e) || !readsAny(e, own) || slices.Contains(lateral, id) || s.nullable && !passesNulls(e, own) {
+			rest.IDs, rest.Exprs = append(rest.IDs, id), append(rest.Exprs, e)
+			continue
+		}
+		for _, source := range e.Columns() {
+			if own[source] && passed[source] == nil {
+				column := x.binder.Columns[source]
+				passed[source] = x.column(x.binder.NewColumn(column.Relation, column.Name, column.Type))
+				rest.IDs, rest.Exprs = append(rest.IDs, passed[source].Index), append(rest.Exprs, x.column(source))
+			}
+		}
+		if x.definitions == nil {
+			x.definitions = substitution{}
+		}
+		x.definitions[id] = passed.apply(e)
+	}
+	if len(passed) == 0 {
+		return node
+	}
+	rest.Input = merged.Input
+	return rest
+}
+
+// passesNulls reports whether e reads only the given columns, and is NULL without computing anything if they all are.
+func passesNulls(e *expr.Expr, columns map[int]bool) bool {
+	if isColumn(e) {
+		return columns[e.Index]
+	}
+	isStrict := e.Op.IsComparison() || e.Op == expr.Not || e.Op == expr.Cast || e.Op == expr.Call && !e.Func.TakesNulls
+	return isStrict && every(e.Args, func(arg *expr.Expr) bool { return !arg.Contains(isColumn) || passesNulls(arg, columns) })
+}
