@@ -15,8 +15,6 @@ func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
 	conn.Do(`CREATE TABLE events (kind text, ref text); INSERT INTO events VALUES ('user', '1'), ('page', '/p');
 		CREATE FUNCTION parse(ref text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE n int = ref; BEGIN RETURN n; END'`)
 	for _, c := range []struct{ query, postgres string }{
-		{"SELECT host('::1.2.3.4')", "::1.2.3.4"},
-		{"SELECT masklen(cidr '224')", "4"},
 		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, parse(ref) AS id FROM events) e", "1 1"},
 		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, (SELECT ref::int) AS id FROM events) e", "1 1"},
 	} {

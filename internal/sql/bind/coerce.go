@@ -102,7 +102,8 @@ func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.
 	}
 	// Only a cast with a modifier differs for being explicit. Marking no other
 	// lets a::bigint in a query match the implied cast in an index.
-	return foldIfConstant(&expr.Expr{Op: expr.Cast, Type: t, Args: []*expr.Expr{e}, Explicit: place == expr.Explicit && t.Mod != 0}), nil
+	cast := &expr.Expr{Op: expr.Cast, Type: t, Args: []*expr.Expr{e}, Explicit: place == expr.Explicit && t.Mod != 0}
+	return foldIfConstant(cast.CastIn(min(cmp.Or(b.Revision, b.Version), b.Version))), nil
 }
 
 func (b *Binder) coerceAll(list []*expr.Expr, t datum.Type, place expr.Coercion) (err error) {

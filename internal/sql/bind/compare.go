@@ -51,7 +51,7 @@ func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr
 	if err := b.RefuseRecords("a comparison", left, right); err != nil {
 		return nil, nil, err
 	}
-	if l.Is(datum.Cidr) && (mayHaveHostBits(left) || mayHaveHostBits(right)) {
+	if l.Is(datum.Cidr) && (mayHaveHostBits(left, l) || mayHaveHostBits(right, r)) {
 		l, r = datum.Inet.Type(), datum.Inet.Type()
 	}
 	if left, err = b.operand(left, l); err == nil {
@@ -60,13 +60,13 @@ func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr
 	return left, right, err
 }
 
-// mayHaveHostBits reports whether an operand without a type must be an inet to be compared with a cidr.
+// mayHaveHostBits reports whether an operand without a type must be read as inet, rather than as t, which is cidr or an array of it.
 // A literal that is a cidr stays one, as it is in the predicates of stored indexes.
-func mayHaveHostBits(e *expr.Expr) bool {
+func mayHaveHostBits(e *expr.Expr, t datum.Type) bool {
 	if !e.Type.Is(datum.Unknown) || e.Op != expr.Const {
 		return e.Type.Is(datum.Unknown)
 	}
-	_, err := datum.ParseText(datum.Cidr.Type(), e.Value.Text(), nil)
+	_, err := datum.ParseText(t, e.Value.Text(), nil)
 	return err != nil
 }
 
@@ -234,6 +234,9 @@ func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, 
 	l, r, ok := comparedAs(value.Type, array.Type.Elem())
 	if !ok || r.Array {
 		return nil, unresolved(symbol, []datum.Type{value.Type, array.Type.Elem()}, false)
+	}
+	if l.Is(datum.Cidr) && (mayHaveHostBits(value, l) || mayHaveHostBits(s.refresh(array), r.ArrayOf())) {
+		l, r = datum.Inet.Type(), datum.Inet.Type()
 	}
 	if args[0], err = s.operand(value, l); err == nil {
 		args[1], err = s.operand(array, r.ArrayOf())

@@ -33,6 +33,9 @@ func parseNetwork(k Kind, text string) (Datum, error) {
 		ok = ok && err == nil && (k == Cidr || int(bits)/8 <= known/8)
 	} else if known < 32 {
 		ok, bits = ok && k == Cidr, max(bits, classfulBits(address))
+		if bits == 8 && address == multicast.Addr() {
+			bits = uint64(multicast.Bits())
+		}
 	}
 	p := netip.PrefixFrom(address, int(bits))
 	switch {
@@ -42,6 +45,17 @@ func parseNetwork(k Kind, text string) (Datum, error) {
 		return Null, pgerr.New(pgerr.InvalidTextRepresentation, `invalid cidr value: "%s"`, text).WithDetail("Value has bits set to right of mask.")
 	}
 	return NewNetwork(p), nil
+}
+
+var multicast = netip.MustParsePrefix("224.0.0.0/4")
+
+// ParseFormerCidr reads a cidr as the releases before format 6 did.
+func ParseFormerCidr(text string) (Datum, error) {
+	d, err := ParseText(Cidr.Type(), text, nil)
+	if err == nil && d.Network() == multicast && !strings.Contains(text, "/") {
+		return NewNetwork(netip.PrefixFrom(multicast.Addr(), 8)), nil
+	}
+	return d, err
 }
 
 // parseAddress allows an IPv4 address to have leading zeros and to lack its last bytes. It returns how many bits were given.
@@ -79,10 +93,19 @@ func classfulBits(address netip.Addr) uint64 {
 }
 
 func appendNetwork(dst []byte, k Kind, p netip.Prefix) []byte {
+	dst = AppendAddress(dst, p.Addr())
 	if k == Inet && p.IsSingleIP() {
-		return p.Addr().AppendTo(dst)
+		return dst
 	}
-	return p.AppendTo(dst)
+	return strconv.AppendInt(append(dst, '/'), int64(p.Bits()), 10)
+}
+
+// AppendAddress prints an address as PostgreSQL does. After exactly six groups of zeros, the rest is written as in IPv4.
+func AppendAddress(dst []byte, address netip.Addr) []byte {
+	if octets := address.As16(); [12]byte(octets[:]) == [12]byte{} && octets[12]|octets[13] != 0 {
+		return netip.AddrFrom4([4]byte(octets[12:])).AppendTo(append(dst, "::"...))
+	}
+	return address.AppendTo(dst)
 }
 
 // The binary format is four bytes and then the address: its family, the length of the mask, whether it is a cidr, and its length.

@@ -130,7 +130,11 @@ func (e *Expr) cast(env *Env, d datum.Datum, from, to datum.Type) (_ datum.Datum
 		env.reserve(32 * len(d.Text()))
 		d = datum.NewText(datetime.Resolve(d.Text(), env.TransactionTime, cmp.Or(e.zone, env.Zone)))
 	}
-	d, err = convert(d, from, to.Base(), cmp.Or(e.zone, env.Zone))
+	if e.former && e.hasFormerCast() {
+		d, err = convertFormerly(d, from, to.Base())
+	} else {
+		d, err = convert(d, from, to.Base(), cmp.Or(e.zone, env.Zone))
+	}
 	if err != nil || d.IsNull() {
 		return datum.Null, err
 	}
@@ -224,7 +228,7 @@ func asText(d datum.Datum, from datum.Type, zone *time.Location) string {
 	case from.Is(datum.Bool):
 		return strconv.FormatBool(d.Bool())
 	case from.Is(datum.Inet):
-		return d.Network().String()
+		from = datum.Cidr.Type()
 	}
 	return string(datum.AppendText(nil, from, d, zone))
 }

@@ -46,6 +46,7 @@ func (e *Expr) wire(c *wire.Codec, depth int) {
 		e.wireZone(c)
 	}
 	wireList(c, &e.Args, depth+1)
+	e.wireFormer(c)
 	if e.Op == Cast || e.Op == Call { // only these read or print the values of an enum
 		e.Type.WireLabels(c)
 		for _, arg := range e.Args {

@@ -86,6 +86,7 @@ type Expr struct {
 	Func     *Func       // for Call and Subquery
 
 	sorted bool           // for In: the list is of constants, in order
+	former bool           // for Cast: see network_former.go
 	zone   *time.Location // for Cast and Call: the time zone that Fold fixed
 }
 
@@ -161,7 +162,7 @@ func (e *Expr) Equal(other *Expr) bool {
 	if e == other || e == nil || other == nil {
 		return e == other
 	}
-	return e.Op == other.Op && e.Compare == other.Compare && e.Explicit == other.Explicit &&
+	return e.Op == other.Op && e.Compare == other.Compare && e.Explicit == other.Explicit && e.former == other.former &&
 		e.Type == other.Type && e.Value == other.Value && e.Index == other.Index && e.callsSame(other) &&
 		e.zoneName() == other.zoneName() && slices.EqualFunc(e.Args, other.Args, (*Expr).Equal)
 }

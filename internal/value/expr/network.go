@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 )
 
@@ -18,7 +19,12 @@ var networkFunctions = []builtin{
 	{"inet_same_family(inet, inet) bool", func(_ *Env, a Args) (datum.Datum, error) {
 		return datum.NewBool(a.At(0).Network().Addr().Is4() == a.At(1).Network().Addr().Is4()), nil
 	}},
-	{"host(inet) text", ofNetwork(func(p netip.Prefix) datum.Datum { return datum.NewText(p.Addr().String()) })},
+	{"host(inet) text network", func(env *Env, a Args) (datum.Datum, error) {
+		if env.precedes(wire.V6) {
+			return datum.NewText(a.At(0).Network().Addr().String()), nil
+		}
+		return datum.TakeBytes(datum.AppendAddress(nil, a.At(0).Network().Addr())), nil
+	}},
 	{"masklen(inet) int4", ofNetwork(func(p netip.Prefix) datum.Datum { return datum.NewInt(int64(p.Bits())) })},
 	{"family(inet) int4", ofNetwork(func(p netip.Prefix) datum.Datum {
 		if p.Addr().Is4() {

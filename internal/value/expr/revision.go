@@ -22,6 +22,7 @@ var corrections = []struct {
 	{"rounded", wire.V5}, // the last bit of date_part
 	{"regexp", wire.V6},  // classes and case beyond ASCII: see regexp_unicode.go
 	{"words", wire.V6},   // what initcap takes for a letter
+	{"network", wire.V6}, // the text of an address: see network_former.go, which corrects casts too
 }
 
 // splitOffFormer makes f the function of a version, and returns the one that keeps its old signature and values.
@@ -71,6 +72,9 @@ func (e *Expr) Revised(revision wire.Version) *Expr {
 	if e.Op == Call && e.Func.revisedTo(revision) != e.Func {
 		e = e.withArgs(e.Args)
 		e.Func = e.Func.revisedTo(revision)
+	} else if e.isFormerIn(revision) {
+		e = e.withArgs(e.Args)
+		e.former = false
 	}
 	return e
 }
@@ -78,7 +82,7 @@ func (e *Expr) Revised(revision wire.Version) *Expr {
 // DiffersIn reports whether e may have other values once it is Revised.
 func (e *Expr) DiffersIn(revision wire.Version) bool {
 	return e.Contains(func(call *Expr) bool {
-		return call.Op == Call && !call.agrees(call.Func, call.Func.revisedTo(revision))
+		return call.isFormerIn(revision) || call.Op == Call && !call.agrees(call.Func, call.Func.revisedTo(revision))
 	})
 }
 
@@ -110,7 +114,7 @@ func (e *Expr) agrees(older, newer *Func) bool {
 
 func (e *Expr) isConcernedBy(correction wire.Version) bool {
 	switch {
-	case e.Func.Name == "initcap":
+	case e.Func.Name == "initcap", e.Func.Name == "host":
 		return true
 	case e.Func.Name == "date_part":
 		field, err := e.Args[0].Fold(nil)
