@@ -12,6 +12,7 @@ A column stays if a `LATERAL` item reads it, or if the expressions would grow to
 The planner's test for rejected NULLs is too weak for that: it accepts `a + 1 / coalesce(b, 0)`, which would fail on the join's own NULLs.
 
 We compared 6,500 generated queries with PostgreSQL 15: nested subqueries under every kind of join, groupings and windows. None gave other rows. Three failed only here, and the one that we read led to part of [3042](3042-a-setting-was-no-guard.md).
+Our first version took cubic time in the depth: a second for 100 nested left joins, in place of 0.12 s. Each select list is now merged once.
 
 **Cost.** As in PostgreSQL, such a column is computed once for each use and each joined row, and a join carries its inputs, which may be wider.
 

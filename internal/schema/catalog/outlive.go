@@ -53,7 +53,7 @@ func (a *Alteration) KeepsResults(was, is *expr.Expr) bool {
 		return false
 	case is.Op == expr.Column:
 		return !a.Converts(is.Index)
-	case is.Op == expr.Cast && !was.Type.Same(is.Type):
+	case is.Op == expr.Cast && (!was.Type.Same(is.Type) || was.IsFormerCast() != is.IsFormerCast()):
 		return false
 	}
 	return slices.EqualFunc(was.Args, is.Args, func(old, arg *expr.Expr) bool { return a.KeepsResults(old, arg) && treatsAlike(is, old.Type, arg.Type) })

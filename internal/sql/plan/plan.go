@@ -153,6 +153,7 @@ type planner struct {
 	origins  map[int]origin
 	profiles map[*catalog.Table]*profile
 	knowns   map[*expr.Expr]*expr.Expr
+	merged   map[*logical.Project]*logical.Project // by mergeIntoProject
 	// estimatesRows says that the numbers of rows matter beyond the choice of an index: to joins, or to EXPLAIN.
 	estimatesRows bool
 	guessedLimits int  // see guessingLimit

@@ -34,11 +34,21 @@ func (p *planner) postponed(from logical.Node, readers []*expr.Expr) (logical.No
 
 // mergeIntoProject makes a projection compute the postponed columns of its input.
 func (p *planner) mergeIntoProject(node *logical.Project) *logical.Project {
-	input, definitions := p.postponed(node.Input, node.Exprs)
-	if definitions == nil {
+	if scan, _ := tableOf(node.Input); scan != nil {
 		return node
 	}
-	return &logical.Project{Input: input, Exprs: definitions.applyAll(node.Exprs), IDs: node.IDs}
+	if merged, known := p.merged[node]; known { // every query around it asks
+		return merged
+	}
+	merged := node
+	if input, definitions := p.postponed(node.Input, node.Exprs); definitions != nil {
+		merged = &logical.Project{Input: input, Exprs: definitions.applyAll(node.Exprs), IDs: node.IDs}
+	}
+	if p.merged == nil {
+		p.merged = map[*logical.Project]*logical.Project{}
+	}
+	p.merged[node] = merged
+	return merged
 }
 
 // joinThenCompute plans a join for a reader that is no projection, and so needs the postponed columns from it.
@@ -96,14 +106,16 @@ func (x *postponer) from(node logical.Node, s setting) logical.Node {
 }
 
 func (x *postponer) apply(e *expr.Expr) *expr.Expr {
-	if x.tooLarge = x.tooLarge || !x.definitions.allows(e); x.tooLarge {
+	x.tooLarge = x.tooLarge || !x.definitions.allows(e)
+	if x.tooLarge {
 		return e
 	}
 	return x.definitions.apply(e)
 }
 
 func (x *postponer) selectList(node *logical.Project, s setting) *logical.Project {
-	if x.fail(x.Env.Step(len(node.Exprs) * conditionWork)); x.err != nil {
+	x.fail(x.Env.Step(len(node.Exprs) * conditionWork))
+	if x.err != nil {
 		return node
 	}
 	merged, rest, passed := x.mergeIntoProject(node), &logical.Project{}, substitution{}

@@ -27,6 +27,9 @@ func (e *Expr) CastIn(revision wire.Version) *Expr {
 	return e
 }
 
+// IsFormerCast reports whether e is a cast with the values from before wire.V6.
+func (e *Expr) IsFormerCast() bool { return e.former }
+
 // isFormerIn reports whether e is a cast that a revision has corrected.
 func (e *Expr) isFormerIn(revision wire.Version) bool { return e.former && revision >= wire.V6 }
 
