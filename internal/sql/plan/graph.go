@@ -288,7 +288,7 @@ func (g *joinGraph) place() {
 		}
 		for _, e := range g.withGuardedKeys(m) {
 			others := slices.DeleteFunc(g.membersOf(e), func(other *member) bool { return other == m })
-			if len(others) == 0 && e.Volatility() != expr.Volatile {
+			if len(others) == 0 && g.isMovable(e) {
 				m.where = append(m.where, e)
 			} else {
 				m.after = append(m.after, others...)
