@@ -288,7 +288,7 @@ func (g *joinGraph) place() {
 		}
 		for _, e := range g.withGuardedKeys(m) {
 			others := slices.DeleteFunc(g.membersOf(e), func(other *member) bool { return other == m })
-			if len(others) == 0 && e.Volatility() != expr.Volatile {
+			if len(others) == 0 && g.isMovable(e) {
 				m.where = append(m.where, e)
 			} else {
 				m.after = append(m.after, others...)
@@ -298,7 +298,7 @@ func (g *joinGraph) place() {
 	}
 	for _, e := range g.where {
 		switch members := g.membersOf(e); {
-		case e.Volatility() == expr.Volatile, len(members) == 1 && runsSubqueryPerRow(e):
+		case !g.isMovable(e), len(members) == 1 && runsSubqueryPerRow(e):
 			g.last = append(g.last, e)
 		case len(members) == 0:
 			g.members[0].where = append(g.members[0].where, e)
