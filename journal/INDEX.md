@@ -1045,6 +1045,15 @@ This page is generated. [README.md](README.md) says how.
 | [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3005](3005-lent-values-are-repaid.md) | A setval waited for values that nobody held any longer | current |
+| [3020](3020-a-block-looks-in-each-index-that-it-leaves.md) | A rival's trace went with its index | current |
+| [3021](3021-nowait-gives-up-on-an-overdue-commit.md) | NOWAIT gives up on an overdue commit | current |
+| [3022](3022-a-failover-fails-an-old-insert.md) | A failover fails an insert that is older than the retention | current |
+| [3040](3040-a-lateral-union-after-a-wait.md) | A LATERAL UNION ALL kept its old values after a wait | current |
+| [3041](3041-a-views-column-failed-on-a-skipped-row.md) | A view's column failed on a row that its reader skips | current |
+| [3042](3042-a-setting-was-no-guard.md) | A condition on current_setting was no guard | current |
+| [3043](3043-a-far-date-as-a-bound.md) | A far date failed as the bound of a scan | current |
+| [3044](3044-an-old-views-name-without-a-cast.md) | An old view's name without a cast followed the reader's path | current |
+| [3045](3045-casts-of-addresses-get-a-revision.md) | Casts of addresses get a revision | current |
 | [3070](3070-a-stable-call-saw-its-expressions-writes.md) | A STABLE call saw the writes of its own expression | current |
 | [3071](3071-variables-lost-their-collation.md) | Variables lost COLLATE "C" | current |
 | [3072](3072-tg-argv-began-at-1.md) | TG_ARGV began at 1 after an operation | current |
@@ -1079,3 +1088,5 @@ This page is generated. [README.md](README.md) says how.
 | [3212](3212-healthy-with-a-removed-voter.md) | `status` was healthy while a removed node still voted | current |
 | [3213](3213-an-empty-node-whose-join-was-gone.md) | `status` misadvised an empty node whose `--join` was gone | current |
 | [3214](3214-no-split-after-many-dropped-indexes.md) | No shard could be split after 20,000 dropped indexes | current |
+| [3215](3215-a-restore-replaced-a-function.md) | A restore replaced a function of the same name | current |
+| [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | current |

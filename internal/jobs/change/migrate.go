@@ -242,7 +242,8 @@ func (m *migration) prove(ctx context.Context, t *catalog.Table, ix *catalog.Ind
 		if _, named := m.Leases.Latest().Index(name); named == nil || named.ID != ix.ID {
 			return nil // another may have been compared
 		}
-		if *found = matches; rows > 0 {
+		*found = matches
+		if rows > 0 {
 			slog.Warn("an index that an earlier release has stored differs from its table, and is rebuilt", "index", name)
 			*found = differs
 		}
