@@ -8,7 +8,6 @@ import (
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/expr"
 )
 
 func errMissedDefault(table *catalog.Table) error {
@@ -28,11 +27,43 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 	for slot := range table.Columns {
 		c := &table.Columns[slot]
 		addedBare := !c.Filled && (c.Missing == nil || c.Missing.Value.IsNull())
-		if hasDefault(c) && (slot < len(was) && !hasDefault(&was[slot]) || slot >= len(was) && addedBare) {
+		if c.GivesValue() && (slot < len(was) && !was[slot].GivesValue() || slot >= len(was) && addedBare) {
 			gained = append(gained, slot)
 		}
 	}
-	if len(gained) == 0 {
+	return d.checkInserted(buffered, table, gained, func(_ int, value datum.Datum) bool { return value.IsNull() })
+}
+
+// checkReplacedDefaults fails if an inserted row may hold a default that another has replaced since, for the same reason.
+// That includes the lack of a default, and the new one may be gone again.
+func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *codec.Table) error {
+	now := d.schema.Published().TableByID(table.ID)
+	check := func(then *catalog.Table) error {
+		if then == nil || now == nil || then.Revision == now.Revision {
+			return nil
+		}
+		var replaced []int
+		for slot := range now.Columns {
+			if now.Columns[slot].DefaultAt > then.Revision || now.HasNewDefault(slot, then) {
+				replaced = append(replaced, slot)
+			}
+		}
+		return d.checkInserted(buffered, table, replaced, func(slot int, value datum.Datum) bool {
+			return now.ColumnUnder(slot, then).MayDefaultTo(table.Columns[slot].Type, value)
+		})
+	}
+	err := check(d.used.firstWriteTo(buffered).shared)
+	for _, later := range d.used.laterWrites {
+		if later.rows == buffered && err == nil {
+			err = check(later.shared)
+		}
+	}
+	return err
+}
+
+// checkInserted fails if an inserted row has a value that has missed a default, in one of some columns.
+func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table, slots []int, missed func(slot int, value datum.Datum) bool) error {
+	if len(slots) == 0 {
 		return nil
 	}
 	row := make([]datum.Datum, len(table.Columns))
@@ -43,13 +74,16 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 		if err := table.Decode(w.Row, row); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(gained, func(slot int) bool { return row[slot].IsNull() }) {
+		if slices.ContainsFunc(slots, func(slot int) bool { return missed(slot, row[slot]) }) {
 			return errMissedDefault(table.Table)
 		}
 	}
 	return nil
 }
 
-func hasDefault(c *catalog.Column) bool {
-	return !c.Hidden && (c.Sequence != nil || c.Default != nil && (c.Default.Op != expr.Const || !c.Default.Value.IsNull()))
+// mayHaveMissedDefault stands in for catalog.Column.LaterDefault, which nobody sets during an upgrade.
+// It takes one change to add a column with a volatile default, and a second to replace that.
+func (u *usedDefinitions) mayHaveMissedDefault(rows *writeset.Table, now *catalog.Table) bool {
+	then := u.firstWriteTo(rows).shared
+	return u.wroteInUpgrade && then != nil && now.Revision > then.Revision+1
 }
