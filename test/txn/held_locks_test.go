@@ -70,7 +70,7 @@ func TestEachKindOfLockHoldsOrFailsItsTransaction(t *testing.T) {
 			}
 			for round, when := range []string{"before", "after"} {
 				if e.name == "another index" && when == "after" {
-					break // TestKnownBugARivalInAReplacedIndexIsForgotten
+					break // the holders keep the safe point back: see TestABlockFindsARivalInAnIndexThatIsGone
 				}
 				numbered := func(sql string, kind int) string { return strings.ReplaceAll(sql, "#", fmt.Sprint(100*(round+1)+kind)) }
 				holders := make([]*testcluster.Conn, len(lockKinds))
@@ -256,65 +256,6 @@ func TestKnownBugAReindexThatMovesAValueFailsAnOpenUpsert(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, err)
-}
-
-// The rival's only trace is a tombstone, which goes with the retention, or with its index. See journal 2703.
-func TestKnownBugARivalInAReplacedIndexIsForgotten(t *testing.T) {
-	t.Parallel()
-	_, node, conn := startWithGateway(t, 1)
-	holder := node.Connect()
-	conn.Do("create table t (id int primary key, u int unique); insert into t values (0, 0)")
-	holder.Do("begin; insert into t values (1, 7)")
-	conn.Do("create unique index on t (u)")
-	conn.Do("alter table t drop constraint t_u_key")
-	conn.Do("insert into t values (2, 7)")
-	conn.Do("delete from t where u = 7")
-	conn.Do("reindex table t")
-	var bug error
-	if holder.Try("commit") == nil {
-		bug = errors.New("two transactions had one value at once, and both committed")
-	}
-	knownbug.Expect(t, bug)
-}
-
-// The row's shard has prepared a commit whose outcome is open. See journal 2709.
-func TestKnownBugNowaitWaitsForACommitInDoubt(t *testing.T) {
-	t.Parallel()
-	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--lease", "1m"}}).Node(1)
-	writer, conn := node.Connect(), node.Connect()
-	conn.Do("create table t (id int primary key, pad text); insert into t select generate_series(1, 20)")
-	lock := "select from t where id = " + conn.Text("select min(id) from t where ledgerline.shard_of('t', id) = 0") + " for update nowait"
-	between := node.Point("txn.between-prepares")
-	between.Hold()
-	done := writer.Go("begin; update t set pad = repeat('x', 10000); commit") // so large that each shard gets a call
-	between.AwaitHeld()
-	conn.Do("set statement_timeout = '3s'")
-	var bug error
-	awaitTrue(t, "the first shard to prepare", func() bool {
-		bug = conn.Try(lock)
-		return testcluster.Code(bug) == pgerr.QueryCanceled
-	})
-	between.Release()
-	<-done
-	knownbug.Expect(t, bug)
-}
-
-// The rival's mark is in the index between the two. See journal 2701.
-func TestKnownBugARivalBetweenTwoRewritesIsForgotten(t *testing.T) {
-	t.Parallel()
-	_, node, conn := startWithGateway(t, 1)
-	holder := node.Connect()
-	conn.Do("create table t (id int primary key, pad int); insert into t values (0)")
-	holder.Do("begin; insert into t values (7)")
-	conn.Do("alter table t alter pad type numeric")
-	conn.Do("insert into t values (7); delete from t where id = 7")
-	holder.Do("table t")
-	conn.Do("alter table t alter pad type text")
-	var bug error
-	if holder.Try("commit") == nil {
-		bug = errors.New("two blocks had one key at once, and both committed")
-	}
-	knownbug.Expect(t, bug)
 }
 
 // The block has had that value only under a lock in the present index.
