@@ -23,7 +23,7 @@ import (
 // bringUpToDate makes a table's buffered rows fit its definition at the commit. It gives them the
 // volatile defaults that they lack, and enforces the constraints that their statements did not know.
 func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table) error {
-	if err := cmp.Or(d.checkNewDefaults(buffered, table), d.checkReplacedDefaults(buffered, table)); err != nil {
+	if err := cmp.Or(d.checkNewDefaults(buffered, table), d.checkReplacedDefaults(buffered, table), d.checkMovedColumns(buffered, table)); err != nil {
 		return err
 	}
 	if first := d.used.firstWriteTo(buffered).shared; first != nil && first.Revision < table.CopiedAt { // buffered has forgotten that if it has followed a rewrite

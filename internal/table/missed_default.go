@@ -31,7 +31,7 @@ func (d *derivation) checkNewDefaults(buffered *writeset.Table, table *codec.Tab
 			gained = append(gained, slot)
 		}
 	}
-	return d.checkInserted(buffered, table, gained, func(_ int, value datum.Datum) bool { return value.IsNull() })
+	return d.checkInserted(buffered, table, gained, errMissedDefault, func(_ int, value datum.Datum) bool { return value.IsNull() })
 }
 
 // checkReplacedDefaults fails if an inserted row may hold a default that another has replaced since, for the same reason.
@@ -48,7 +48,7 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 				replaced = append(replaced, slot)
 			}
 		}
-		return d.checkInserted(buffered, table, replaced, func(slot int, value datum.Datum) bool {
+		return d.checkInserted(buffered, table, replaced, errMissedDefault, func(slot int, value datum.Datum) bool {
 			return now.ColumnUnder(slot, then).MayDefaultTo(table.Columns[slot].Type, value)
 		})
 	}
@@ -61,8 +61,25 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 	return err
 }
 
-// checkInserted fails if an inserted row has a value that has missed a default, in one of some columns.
-func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table, slots []int, missed func(slot int, value datum.Datum) bool) error {
+// checkMovedColumns fails if an inserted row has a value in a column that may have been moved: since the first write, one
+// transaction has added a column and another has dropped this one. An update needs no such check, since the copy waits for its lock.
+func (d *derivation) checkMovedColumns(buffered *writeset.Table, table *codec.Table) error {
+	then, now := d.used.firstWriteTo(buffered).shared, d.schema.Published().TableByID(table.ID)
+	mayBeCopy := func(c catalog.Column) bool { return !c.Hidden && !c.Filled }
+	if then == nil || now == nil || now.Revision < then.Revision+2 || !slices.ContainsFunc(now.Columns[len(then.Columns):], mayBeCopy) {
+		return nil
+	}
+	var dropped []int
+	for slot := range then.Columns {
+		if !then.Columns[slot].Hidden && now.Columns[slot].Dropped {
+			dropped = append(dropped, slot)
+		}
+	}
+	return d.checkInserted(buffered, table, dropped, errLostMeaning, func(_ int, value datum.Datum) bool { return !value.IsNull() })
+}
+
+// checkInserted fails if an inserted row has a value that has missed a change, in one of some columns.
+func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table, slots []int, failure func(*catalog.Table) error, missed func(slot int, value datum.Datum) bool) error {
 	if len(slots) == 0 {
 		return nil
 	}
@@ -75,7 +92,7 @@ func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table,
 			return err
 		}
 		if slices.ContainsFunc(slots, func(slot int) bool { return missed(slot, row[slot]) }) {
-			return errMissedDefault(table.Table)
+			return failure(table.Table)
 		}
 	}
 	return nil

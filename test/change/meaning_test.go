@@ -136,7 +136,11 @@ func TestAnOpenInsertNoticesWhatHasComeAndGone(t *testing.T) {
 		{insert, "ALTER TABLE t ADD w int; ALTER TABLE t ALTER w SET DEFAULT 2 | ALTER TABLE t ALTER w DROP DEFAULT", "COMMIT", retry},
 		{insert, "ALTER TABLE t ALTER d SET DEFAULT 2 | ALTER TABLE t ALTER d SET DEFAULT 1", "COMMIT", retry},
 		{insert, "ALTER TABLE t ADD n serial" + convert, "COMMIT", retry},
+		{insert, "ALTER TABLE t ADD name text | UPDATE t SET name = slug | ALTER TABLE t DROP slug", "COMMIT", retry},
 
+		{insert, "ALTER TABLE t DROP slug | ALTER TABLE t DROP d", "COMMIT", ""},
+		{insert, "ALTER TABLE t ADD name text, DROP slug", "COMMIT", ""},
+		{insert, "ALTER TABLE t ADD name text | ALTER TABLE t DROP v", "COMMIT", ""},
 		{insert, "ALTER TABLE t ADD n int DEFAULT 1" + convert, "COMMIT", ""},
 		{insert, "ALTER TABLE t ALTER slug SET DEFAULT 'a' | ALTER TABLE t ALTER slug DROP DEFAULT", "COMMIT", ""},
 		{"BEGIN; " + trigger + "; COMMIT; " + insert, "ALTER TABLE t DISABLE TRIGGER s | ALTER TABLE t ENABLE TRIGGER s", "COMMIT", ""},
