@@ -1074,6 +1074,7 @@ This page is generated. [README.md](README.md) says how.
 | [3106](3106-a-write-between-a-copy-and-its-drop.md) | A write between a copy and its drop was lost | current |
 | [3107](3107-a-trigger-came-and-went.md) | An open write missed a trigger or a default that came and went | current |
 | [3108](3108-a-conversion-read-a-dropped-default.md) | An open insert was converted from a dropped default | current |
+| [3109](3109-an-open-insert-outlasted-a-move.md) | An open insert outlasted the move of a column | current |
 | [3200](3200-a-cut-name-kept-its-whole.md) | A prepared statement kept all of a name that had been cut | current |
 | [3201](3201-a-duplicate-of-a-locked-row.md) | A duplicate of a row that the statement had locked was called a conflict | current |
 | [3202](3202-a-message-of-ddl-counted-as-an-open-block.md) | Two DDL statements in one message counted as an open block | current |
