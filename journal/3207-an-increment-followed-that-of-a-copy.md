@@ -13,5 +13,6 @@ The test then showed that the two clusters' times overlap, so "the latest" must 
 
 The cost is a full backup after a crash between a manifest and the move of its slot, or after the slot was dropped. A chain of one plain backup has no slot, and is still believed.
 We first refused that too, and `TestIncrementsRestoreAnyMomentThatTheyCover` objected.
+We then believed any chain of one backup, until an independent check began one with `--incremental` on the copy. A manifest now says whether it has left a slot.
 
 Test: `TestAnIncrementDoesNotFollowThatOfACopy`.

@@ -204,18 +204,26 @@ func TestOneOfVeryManyEqualRowsIsReplayed(t *testing.T) {
 func TestAnIncrementDoesNotFollowThatOfACopy(t *testing.T) {
 	t.Parallel()
 	node, _, chain := startChain(t, "CREATE TABLE t (k text PRIMARY KEY)")
+	chains := []backup.Options{chain, chain}
+	chains[1].Dir = t.TempDir() // which the copy begins
 	node.Stop()
 	original := node.CopyDisk()
 	node.Restart()
 	node.Connect().Do("INSERT INTO t VALUES ('copy')")
-	must(backup.Backup(t.Context(), chain))
+	for _, chain := range chains {
+		must(backup.Backup(t.Context(), chain))
+	}
 	node.Stop()
 	node.RestoreDisk(original)
 	node.Restart()
 	conn := node.Connect()
 	conn.Do("INSERT INTO t VALUES ('original')")
-	must(backup.Backup(t.Context(), chain))
-	conn.Do("DROP TABLE t")
-	restoreWhole(t, chain)
-	expect(t, conn, "SELECT array_agg(k) FROM t", "{original}")
+	for _, chain := range chains {
+		must(backup.Backup(t.Context(), chain))
+	}
+	for _, chain := range chains {
+		conn.Do("DROP TABLE t")
+		restoreWhole(t, chain)
+		expect(t, conn, "SELECT array_agg(k) FROM t", "{original}")
+	}
 }

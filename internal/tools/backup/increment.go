@@ -57,7 +57,10 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		}
 		next = filesOfLink(root, len(links))
 	}
-	full, err := c.takeFull(ctx, next, func(m *manifest) error { return c.holdChanges(ctx, append(links, link{manifest: m})) })
+	full, err := c.takeFull(ctx, next, func(m *manifest) error {
+		m.Held = true
+		return c.holdChanges(ctx, append(links, link{manifest: m}))
+	})
 	return append(links, link{full, next}), err
 }
 
@@ -82,7 +85,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	// A copy of a lone node has the cluster's id too, but each run moves only one slot. A plain backup makes none.
 	var own bool
 	const isAt = "SELECT coalesce((SELECT confirmed_flush_lsn::text = '%s' FROM pg_catalog.pg_replication_slots WHERE slot_name = '%s'), %t)"
-	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1), &own); err != nil || !own {
+	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1 && !last.Held), &own); err != nil || !own {
 		return nil, false, cmp.Or(err, errOtherHistory)
 	}
 	if err := c.holdChanges(ctx, links); err != nil {

@@ -61,7 +61,8 @@ func (o *outcome) deleteEnough(ctx context.Context, conn *pgx.Conn, columns row,
 		if _, err := conn.Exec(ctx, fmt.Sprint("SET LOCAL replay.allowed = ", limit)); err != nil {
 			return nil, err
 		}
-		chosen := fmt.Sprintf("CASE WHEN %s IN (%s) THEN pg_catalog.set_config('replay.allowed', (%s - 1)::text, true)::int >= 0 END",
+		// The CASE orders the count after the match. But only a condition by itself has its list hashed, at the shards.
+		chosen := fmt.Sprintf("%[1]s IN (%[2]s) AND CASE WHEN %[1]s IN (%[2]s) THEN pg_catalog.set_config('replay.allowed', (%[3]s - 1)::text, true)::int >= 0 END",
 			concatenation(columns), strings.Join(textsOf(lost), ","), allowed)
 		some, err := o.deleteWhere(ctx, conn, chosen, []string{"true"}, columns)
 		if err != nil {
