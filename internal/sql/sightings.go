@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/plpgsql"
 )
 
 // Each statement of a routine takes the newest schema, while its caller holds rows and bodies from an older one. In
@@ -86,6 +87,35 @@ func (s *sightings) add(schema *catalog.Schema, id catalog.TableID) error {
 		s.seen[id] = object
 	}
 	return nil
+}
+
+func (s routineHost) CheckCurrent(t plpgsql.Type) error {
+	schema := s.engine.Leases.Latest()
+	for id, was := range s.calls.used.seen {
+		if is := schema.ObjectByID(id); is != nil && is != was && isOutgrown(t, was, is) {
+			return errChangedDuringCall(is)
+		}
+	}
+	return nil
+}
+
+// isOutgrown reports whether a type may have been taken from a table before that got another column, or a wider one.
+func isOutgrown(t plpgsql.Type, was, is *catalog.Table) bool {
+	fields := t.Fields
+	for slot, now := range is.Columns {
+		switch {
+		case now.Hidden:
+		case !t.IsRow:
+			if slot < len(was.Columns) && was.Columns[slot].Type.Same(t.Scalar) && !now.Type.Same(t.Scalar) {
+				return true
+			}
+		case len(fields) == 0:
+			return slot >= len(was.Columns) || was.Columns[slot].Hidden
+		default:
+			fields = fields[1:]
+		}
+	}
+	return false
 }
 
 func errChangedDuringCall(object *catalog.Table) error {

@@ -15,6 +15,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/expr"
 )
@@ -189,15 +190,24 @@ func (s *Session) alterDirectly(ctx context.Context, edit *catalog.Edit, env *ex
 
 // takeOverCopy comes before a statement of a block that keeps its snapshot. If it uses a table that the block has since rewritten, it would find
 // no rows there. So they become the block's own, and the statement must start again. The table's lock has shown that the snapshot has the same ones.
-func (s *Session) takeOverCopy(ctx context.Context, planned *plan.Plan, at *table.Statement) (again bool, _ error) {
+func (s *Session) takeOverCopy(ctx context.Context, planned *plan.Plan, needs *statementLocks, at *table.Statement) (again bool, _ error) {
 	if !s.block.txn.HasStaged() || !s.block.txn.KeepsSnapshot() {
 		return false, nil
 	}
+	var used []*catalog.Table
 	for _, use := range planned.Uses {
-		if use.Table == nil || at.Schema().Staging(use.Table.ID) == nil || use.Table.Primary().UsableAt(at.Snapshot()) {
+		used = append(used, use.Table)
+	}
+	for _, l := range needs.locks {
+		if l.Mode == tablelock.RowExclusive { // as are the tables that a foreign key's action may reach
+			used = append(used, at.Schema().TableByID(l.Table))
+		}
+	}
+	for _, t := range used {
+		if t == nil || at.Schema().Staging(t.ID) == nil || t.Primary().UsableAt(at.Snapshot()) {
 			continue
 		}
-		old, env := at.Schema().TableByID(use.Table.ID), s.ddlEnv(ctx)
+		old, env := at.Schema().TableByID(t.ID), s.ddlEnv(ctx)
 		defer env.Memory.Close()
 		edit, a := s.block.editPrivately(ctx, at.Schema()), &catalog.Alteration{Target: old.Clone()}
 		edit.Recopy(a.Target)

@@ -27,10 +27,11 @@ type firing struct {
 
 // An afterEvent is a call of an AFTER trigger for a row.
 type afterEvent struct {
-	table   *catalog.Table
-	trigger *catalog.Trigger
-	event   catalog.Events
-	rows    []byte // the old one and then the new one, where there are such
+	table     *catalog.Table
+	trigger   *catalog.Trigger
+	event     catalog.Events
+	isPartial bool
+	rows      []byte // the old one and then the new one, where there are such
 }
 
 // afterEventBytes is what an afterEvent takes in a queue that grows, without its rows.
@@ -138,7 +139,7 @@ func (f *firing) AfterRow(c table.Change) error {
 			rows = datum.AppendValues(datum.AppendValues(nil, c.Old), c.New)
 			bytes += cap(rows)
 		}
-		f.queue = append(f.queue, afterEvent{c.Table, trigger, c.Event, rows})
+		f.queue = append(f.queue, afterEvent{c.Table, trigger, c.Event, c.IsPartial, rows})
 		return true, f.env.Memory.Grow(bytes, "the rows of AFTER triggers")
 	})
 	return err
@@ -147,7 +148,7 @@ func (f *firing) AfterRow(c table.Change) error {
 // finish fires the AFTER triggers.
 func (f *firing) finish() (err error) {
 	for _, e := range f.queue {
-		c := table.Change{Table: e.table, Event: e.event}
+		c := table.Change{Table: e.table, Event: e.event, IsPartial: e.isPartial}
 		for _, side := range []struct {
 			row   *[]datum.Datum
 			lacks catalog.Events
@@ -223,10 +224,16 @@ func (f *firing) fire(trigger *catalog.Trigger, c table.Change, returned func([]
 	add("tg_argv", datum.Text.ArrayType().AsZeroBasedArray(), textArray(trigger.Args))
 	s.calls.triggers++
 	defer func() { s.calls.triggers-- }()
-	return s.invoke(f.env, schema, function, plpgsql.Call{Arguments: args, Result: args[0].Type, Emit: func(row []datum.Datum) error {
+	txn := s.block.transaction(false)
+	before := txn.Savepoint()
+	err = s.invoke(f.env, schema, function, plpgsql.Call{Arguments: args, Result: args[0].Type, Emit: func(row []datum.Datum) error {
 		returned(row)
 		return nil
 	}})
+	if err == nil && c.IsPartial && txn.Savepoint() != before && plpgsql.UsesWholeRow(function.Routine.Body) {
+		return errChangedDuringCall(c.Table) // it may have stored a copy that lacks the new columns
+	}
+	return err
 }
 
 func textArray(texts []string) datum.Datum {

@@ -40,11 +40,17 @@ type Triggers interface {
 
 // A Change is a write to a table, or to one row of it.
 type Change struct {
-	Table    *catalog.Table
-	Event    catalog.Events
-	Assigned []int // the columns that an update sets
-	Old, New []datum.Datum
-	IsAction bool // of a foreign key
+	Table     *catalog.Table
+	Event     catalog.Events
+	Assigned  []int // the columns that an update sets
+	Old, New  []datum.Datum
+	IsAction  bool // of a foreign key
+	IsPartial bool // see Statement.IsPartial
+}
+
+// IsPartial reports whether a locked row has been written since the snapshot, with columns that are newer than the statement.
+func (s *Statement) IsPartial(table *catalog.Table, row Ref) bool {
+	return s.Changed(row) && codec.RemainderOf(row.entry.Value, 0, 0).Columns > len(table.Columns)
 }
 
 var (
@@ -227,6 +233,7 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 		if written, err := s.HasWritten(c.Table, row); written {
 			return false, err
 		}
+		c.IsPartial = s.IsPartial(c.Table, row)
 		if proceed, err := s.Triggers().BeforeRow(c); !proceed || err != nil {
 			return false, err
 		}

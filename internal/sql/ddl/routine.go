@@ -66,6 +66,9 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 	if err := checkSameSignature(old.Routine, r); err != nil {
 		return err.WithHint("Use DROP %s %s first.", old.Keyword(), c.Schema().Signature(old, catalog.BareNamer))
 	}
+	if err := c.checkCopiedDefaults(old, r); err != nil {
+		return err
+	}
 	r.Private, r.Executors, r.Overloaded = old.Routine.Private, old.Routine.Executors, old.Routine.Overloaded
 	hasSameDefault := func(a, b catalog.Param) bool { return (a.Default == nil) == (b.Default == nil) }
 	if err := c.replaceRoutine(old, r); err != nil || slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), hasSameDefault) {
@@ -85,6 +88,22 @@ func (c *Context) replaceRoutine(old *catalog.Table, r *catalog.Routine) error {
 	if t, _ := c.Schema().StaleCopy(); t != nil {
 		return pgerr.New(pgerr.DependentObjectsStillExist, "cannot change function %s because an index or a constraint of %s depends on its values", r.Name, t.Name).
 			WithHint("Drop that first, and make it again afterwards.")
+	}
+	return nil
+}
+
+// checkCopiedDefaults refuses to change a parameter's default while a table has a call of the function, which holds all its arguments.
+func (c *Context) checkCopiedDefaults(old *catalog.Table, r *catalog.Routine) error {
+	if slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), func(was, is catalog.Param) bool { return was.Default == nil || was.Default.Text == is.Default.Text }) {
+		return nil
+	}
+	for _, t := range c.Schema().Tables() {
+		for _, column := range t.Columns {
+			if !column.Dropped && slices.Contains(catalog.CallsOf(column.Default), old.ID) {
+				return pgerr.New(pgerr.DependentObjectsStillExist, "cannot change a parameter's default of function %s because the default of column %s of %s calls it", r.Name, column.Name, t.Name).
+					WithHint("In one transaction, drop the column's default, replace the function and set the default again.")
+			}
+		}
 	}
 	return nil
 }

@@ -47,6 +47,7 @@ type Execution struct {
 	Feed      func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
 	// MaySuspend says that the client may stop after any row, so that no row is locked before it is asked for.
 	MaySuspend bool
+	InRoutine  bool // its rows go to a routine, and not to the client
 
 	root        operator
 	returns     bool          // the write has a RETURNING clause

@@ -216,6 +216,14 @@ func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking,
 }
 
 func (s *scanner) nextRow() (*table.Row, error) {
+	row, err := s.readRow()
+	if lock := s.request.Lock; lock != nil && lock.ReadsAll && row != nil && err == nil {
+		err = s.x.checkWhole(s.request.Table, row.Ref)
+	}
+	return row, err
+}
+
+func (s *scanner) readRow() (*table.Row, error) {
 	if row, err := s.rows.NextAtHand(s.x.Env.Context); row != nil || err != nil {
 		return row, err
 	}

@@ -25,6 +25,8 @@ type Host interface {
 	Run(q *Query, variables *bind.Variables, args []datum.Datum, visit Visitor) (Outcome, error)
 	// Type resolves the name of a type, which may be that of a table.
 	Type(name string) (Type, error)
+	// CheckCurrent comes when a value has lost something to fit a type. It fails if that may be a table's or a column's, from before another widened it.
+	CheckCurrent(t Type) error
 	// Try runs a part of the program. If that fails in a way that can be handled, it undoes its effects, and returns the error as caught.
 	Try(part func() error) (caught *pgerr.Error, _ error)
 	Notice(severity string, notice *pgerr.Error)

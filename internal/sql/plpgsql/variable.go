@@ -132,9 +132,10 @@ func (f *frame) lookUp(names []string) (_ variable, field string, _ error) {
 func (f *frame) assign(names []string, value Value) error {
 	v, field, err := f.lookUp(names)
 	// As in PostgreSQL, a row gets its table's columns with its first value. The routine may have changed them since its DECLARE.
-	if err == nil && v.IsRow && v.Row == nil && !v.isRecord && v.declared != nil && !v.declared.likeColumn {
+	// A later value gets those that another has added meanwhile, if it has them all.
+	if err == nil && v.IsRow && (v.Row == nil || field == "" && len(value.Row) > len(v.Fields)) && !v.isRecord && v.declared != nil && !v.declared.likeColumn {
 		now, failure := f.typeOf(v.declared)
-		if failure == nil && now.Of == v.Of {
+		if failure == nil && now.Of == v.Of && (v.Row == nil || len(now.Fields) == len(value.Row)) {
 			v.Type = now
 		} else if !pgerr.Is(failure, pgerr.UndefinedObject) { // under another search_path the name may mean nothing, or another table
 			err = failure
@@ -233,6 +234,9 @@ func (f *frame) convert(v Value, to Type) (converted Value, err error) {
 		v.Row, err = expr.ParseRecord(v.Datum.Text(), len(to.Fields))
 		v.Fields = slices.Repeat([]expr.Field{{Type: datum.Text.Type()}}, len(v.Row))
 	}
+	if err == nil && len(v.Row) > len(to.Fields) && slices.ContainsFunc(v.Row[len(to.Fields):], func(d datum.Datum) bool { return !d.IsNull() }) {
+		err = f.host.CheckCurrent(to)
+	}
 	converted.Row = make([]datum.Datum, len(to.Fields))
 	for i := 0; i < len(to.Fields) && err == nil; i++ {
 		converted.Row[i], err = f.scalar(v.field(i), to.Fields[i].Type)
@@ -256,6 +260,11 @@ func (f *frame) scalar(v Value, to datum.Type) (datum.Datum, error) {
 	e := expr.NewConst(v.Datum, v.Scalar)
 	if expr.CoercionOf(v.Scalar, to) > expr.Assignment {
 		e = &expr.Expr{Op: expr.Cast, Type: datum.Text.Type(), Args: []*expr.Expr{e}}
+	}
+	if v.Scalar.Base() == to.Base() && !to.Holds(v.Datum) {
+		if err := f.host.CheckCurrent(Type{Scalar: to}); err != nil {
+			return datum.Null, err
+		}
 	}
 	return (&expr.Expr{Op: expr.Cast, Type: to, Args: []*expr.Expr{e}}).Eval(f.env, nil)
 }

@@ -1,0 +1,55 @@
+package exec
+
+import (
+	"slices"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/table"
+)
+
+// checkWhole is given a locked row of which the statement reads every column that it knows. It fails if the row has more, and may be stored elsewhere.
+func (x *Execution) checkWhole(t *catalog.Table, row table.Ref) error {
+	if x.Statement.IsPartial(t, row) && x.mayCopy(t) {
+		return errColumnAdded(t)
+	}
+	return nil
+}
+
+func errColumnAdded(t *catalog.Table) error {
+	return pgerr.New(pgerr.SerializationFailure, "a column was added to relation %q while the statement was running", t.Name)
+}
+
+// mayCopy reports whether a table's scanned rows may go anywhere but to the client.
+func (x *Execution) mayCopy(t *catalog.Table) bool {
+	if x.parent != nil {
+		return x.parent.mayCopy(t)
+	}
+	return x.InRoutine || x.passesOn(t) || slices.ContainsFunc(x.plan.Uses, func(use logical.Use) bool { return use.Access&logical.Inserts != 0 })
+}
+
+// upsertMayCopy is mayCopy for the rows that ON CONFLICT updates.
+func (x *Execution) upsertMayCopy(t *catalog.Table) bool {
+	if x.parent != nil {
+		return x.parent.upsertMayCopy(t)
+	}
+	visible := 0
+	for _, column := range t.Columns {
+		if !column.Hidden {
+			visible++
+		}
+	}
+	return x.InRoutine && len(x.columns) >= visible || x.passesOn(t)
+}
+
+// passesOn reports whether the statement stores values in another table than t, or calls a routine that takes a row of t.
+func (x *Execution) passesOn(t *catalog.Table) bool {
+	stores := func(use logical.Use) bool {
+		return use.Table != nil && use.Table.ID != t.ID && (use.Access&logical.Inserts != 0 || len(use.Assigns) > 0)
+	}
+	takesRow := func(called *catalog.Table) bool {
+		return slices.ContainsFunc(called.Routine.Inputs(), func(p catalog.Param) bool { return p.Type.Row == t.ID })
+	}
+	return slices.ContainsFunc(x.plan.Uses, stores) || slices.ContainsFunc(x.plan.Routines, takesRow)
+}
