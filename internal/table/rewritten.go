@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // An ALTER TABLE that rewrites a table waits for no open transaction. One that has written or locked
@@ -244,6 +245,9 @@ func (t *Txn) convertRows(ctx context.Context, buffered *writeset.Table, table *
 			}
 			w.Row, rowErr = convert(w.Row, w.BaseTime, true)
 			w.Base, baseErr = convert(w.Base, w.BaseTime, false)
+			if rowErr != nil && w.Superseded() && !expr.Interrupted(rowErr) { // the transaction may well commit only rows that fit
+				rowErr = errCannotFollow(table.Table)
+			}
 			if err := cmp.Or(rowErr, baseErr); err != nil {
 				return nil, err
 			}

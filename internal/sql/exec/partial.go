@@ -23,17 +23,13 @@ func errColumnAdded(t *catalog.Table) error {
 
 // mayCopy reports whether a table's scanned rows may go anywhere but to the client.
 func (x *Execution) mayCopy(t *catalog.Table) bool {
-	if x.parent != nil {
-		return x.parent.mayCopy(t)
-	}
+	x = x.top()
 	return x.InRoutine || x.passesOn(t) || slices.ContainsFunc(x.plan.Uses, func(use logical.Use) bool { return use.Access&logical.Inserts != 0 })
 }
 
 // upsertMayCopy is mayCopy for the rows that ON CONFLICT updates.
 func (x *Execution) upsertMayCopy(t *catalog.Table) bool {
-	if x.parent != nil {
-		return x.parent.upsertMayCopy(t)
-	}
+	x = x.top()
 	visible := 0
 	for _, column := range t.Columns {
 		if !column.Hidden {
