@@ -1,10 +1,12 @@
 package routines
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -68,4 +70,26 @@ func TestACopiedRowKeepsANewOrWiderColumn(t *testing.T) {
 			t.Errorf("%s beside %s gave %v, and copied %q", c.work, c.migration[0], err, got)
 		}
 	}
+}
+
+// A client that stores such a row elsewhere loses the value.
+func TestKnownBugAClientIsSentARowWithoutItsNewColumn(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	migrator, holder, client := node.Connect(), node.Connect(), node.Connect()
+	migrator.Do(`CREATE TABLE gate (); CREATE FUNCTION pause() RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM gate';
+		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)
+	holder.Do("BEGIN; LOCK gate")
+	waits := node.Point("tablelock.wait")
+	before := waits.Hits()
+	done := client.Go("BEGIN; SELECT * FROM t WHERE pause() FOR SHARE; DELETE FROM t; COMMIT")
+	waits.AwaitHits(before + 1)
+	migrator.Do("ALTER TABLE t ADD note text")
+	migrator.Do("UPDATE t SET note = 'paid'")
+	holder.Do("ROLLBACK")
+	var bug error
+	if err := <-done; err == nil {
+		bug = errors.New("the client has deleted a row of which SELECT * had shown only a part")
+	}
+	knownbug.Expect(t, bug)
 }
