@@ -16,4 +16,4 @@ A `%ROWTYPE` variable takes the new columns. Any other assignment that would dro
 
 **Not covered.** A client that itself copies what `FOR SHARE` or `UPDATE ... RETURNING *` has sent it gets no error. The node cannot tell it from one that only reads.
 
-**The test** is `TestACopiedRowKeepsANewOrWiderColumn`.
+**The test** is `TestACopiedRowKeepsANewOrWiderColumn`. Its first form widened a `numeric`, which got 40001 even without the fix.

@@ -21,11 +21,11 @@ func TestACopiedRowKeepsANewOrWiderColumn(t *testing.T) {
 			"CREATE TRIGGER g AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f()"
 	}
 	add := []string{"ALTER TABLE t ADD note text; ALTER TABLE u ADD note text", "UPDATE t SET note = 'paid'"}
-	widen := []string{"ALTER TABLE t ALTER n TYPE numeric; ALTER TABLE u ALTER n TYPE numeric", "UPDATE t SET n = 1.5"}
+	widen := []string{"ALTER TABLE t ALTER at TYPE timestamp; ALTER TABLE u ALTER at TYPE timestamp", "UPDATE t SET at = at + '0.7 s'"}
 	const (
 		update  = "UPDATE t SET n = n WHERE pause()"
 		byRow   = "DO 'DECLARE r t%ROWTYPE; BEGIN SELECT * INTO r FROM t; PERFORM pause(); DELETE FROM t RETURNING * INTO r; INSERT INTO u VALUES (r.*); END'"
-		byValue = "DO 'DECLARE x t.n%TYPE; BEGIN PERFORM pause(); SELECT n + 0.1 INTO x FROM t; INSERT INTO u VALUES (1, x); END'"
+		byValue = "DO 'DECLARE x t.at%TYPE; BEGIN PERFORM pause(); SELECT at + ''0.1 s'' INTO x FROM t; INSERT INTO u VALUES (1, 1, x); END'"
 		whole   = "1,paid"
 		retry   = pgerr.SerializationFailure
 	)
@@ -53,7 +53,7 @@ func TestACopiedRowKeepsANewOrWiderColumn(t *testing.T) {
 	} {
 		path := fmt.Sprintf("SET search_path = s%d, public", i)
 		migrator.Do(fmt.Sprintf("CREATE SCHEMA s%d; %s", i, path))
-		migrator.Do("CREATE TABLE t (id int PRIMARY KEY, n numeric(5)); CREATE TABLE u (LIKE t); INSERT INTO t VALUES (1, 1);" + c.define)
+		migrator.Do("CREATE TABLE t (id int PRIMARY KEY, n int, at timestamp(0)); CREATE TABLE u (LIKE t); INSERT INTO t VALUES (1, 1, '2020-01-01');" + c.define)
 		worker.Do(path)
 		holder.Do("BEGIN; LOCK gate")
 		waits := node.Point("tablelock.wait")
