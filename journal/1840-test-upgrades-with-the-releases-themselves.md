@@ -33,4 +33,4 @@ A directory that still has format 2 is refused; any release raises it.
 **What stays:** every decoder of a record stamped 2, since each release stamps the lowest version that fits. A table's unused flag keeps its place in the encoding. `txn/compare.go` keeps its
 fallback, which serves `4942465`: that has version 5, but five methods fewer.
 
-Two known bugs went with their subject, since both needed a mixed cluster below 5: [1320](1320-a-starting-node-has-no-lease.md) and [1561](1561-a-loss-that-an-earlier-release-accepted.md).
+Two known bugs went with their subject, since both needed a mixed cluster below 5: [1320](1320-a-starting-node-has-no-lease.md) and [1561](1561-a-loss-that-an-earlier-release-accepted.md). That was wrong for the second: see [3150](3150-a-check-of-the-fault-tests-since-the-release.md).
