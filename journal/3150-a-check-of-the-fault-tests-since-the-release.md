@@ -51,3 +51,5 @@ Its three easings are there, as is its rule for frozen machines. But a wait for 
 
 New test files, but for the successors named here. Of 13 deleted files of `test/change`, only the tests of a lost client and gateway were read, and the others' cases were not matched with `writes_in_blocks.txt`.
 The deleted tests of `test/format` were compared by name. Tests of SQL, values, clients and privileges were mostly left out. No safeguard was taken away to see that a changed test still fails.
+
+A second reader found the restored test stricter than the deleted one: it uses the released binary, and tries the remedy. The time quorum's late member now has `TestKnownBugTheTimeQuorumTakesInAThirdNodeLate`.

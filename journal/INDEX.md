@@ -528,6 +528,7 @@ This page is generated. [README.md](README.md) says how.
 | [2581](2581-a-skip-of-time-ended-a-lease.md) | The checker overlooked a lease that a skip of time had ended | current |
 | [2582](2582-verdicts-on-changed-tests.md) | Verdicts on the tests that changed with these fixes | current |
 | [2813](2813-a-short-run-without-hooks-reached-no-race.md) | A short run without hooks reached no rare race | current |
+| [3150](3150-a-check-of-the-fault-tests-since-the-release.md) | A check of the fault tests that changed since the release | current |
 
 ## Benchmarks and runs on separate machines
 
@@ -1075,6 +1076,11 @@ This page is generated. [README.md](README.md) says how.
 | [3107](3107-a-trigger-came-and-went.md) | An open write missed a trigger or a default that came and went | current |
 | [3108](3108-a-conversion-read-a-dropped-default.md) | An open insert was converted from a dropped default | current |
 | [3109](3109-an-open-insert-outlasted-a-move.md) | An open insert outlasted the move of a column | current |
+| [3120](3120-a-copied-row-lost-a-new-column.md) | A copied row lost a new or wider column | current |
+| [3121](3121-a-routines-statement-time.md) | Each statement of a routine had its own statement_timestamp | current |
+| [3122](3122-a-default-kept-an-old-argument.md) | A column's default kept a function's old default argument | current |
+| [3123](3123-a-cascade-into-a-blocks-own-rewrite.md) | A cascade into a block's own rewrite always failed | current |
+| [3124](3124-a-replaced-version-failed-a-block.md) | A replaced version of a row failed a block after a rewrite | current |
 | [3200](3200-a-cut-name-kept-its-whole.md) | A prepared statement kept all of a name that had been cut | current |
 | [3201](3201-a-duplicate-of-a-locked-row.md) | A duplicate of a row that the statement had locked was called a conflict | current |
 | [3202](3202-a-message-of-ddl-counted-as-an-open-block.md) | Two DDL statements in one message counted as an open block | current |
