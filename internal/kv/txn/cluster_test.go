@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -124,7 +123,7 @@ func (c *cluster) settle() {
 func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
 	host := must(shard.NewHost(shard.Config{
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Pushdowns: adder{},
-		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"), DependencyTimeout: c.dependencyTimeout,
+		CacheBytes: 1 << 20, ScratchDir: c.t.TempDir(), DependencyTimeout: c.dependencyTimeout,
 		KeepBuilt: func(_ context.Context, id base.ShardID, receipt replica.Receipt) error {
 			if c.keepsBuilt.Load() {
 				c.Voters.KeepBuilt(id, receipt)
