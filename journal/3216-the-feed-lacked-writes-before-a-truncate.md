@@ -12,4 +12,7 @@ To store them only for a published table would save work, but publications are n
 
 The cost is that those rows are written, and count toward the commit's size. They are still left out if the block has also rewritten the table, or added a column to it.
 
-Test: `TestWritesArriveWhoseTransactionThenTakesTheirTableAway`.
+We were wrong that no statement can read them. An independent check did, with `past_definitions`, at a moment between the commit and the install of its DDL.
+The history now marks such a commit, and those milliseconds are refused, as a restore refuses them. The mark comes with the install, so a superuser who asks for the present moment just then is not refused yet.
+
+Tests: `TestWritesArriveWhoseTransactionThenTakesTheirTableAway` and `TestNoPastSnapshotHasTheMiddleOfABlockThatTruncates`.

@@ -529,6 +529,7 @@ This page is generated. [README.md](README.md) says how.
 | [2582](2582-verdicts-on-changed-tests.md) | Verdicts on the tests that changed with these fixes | current |
 | [2813](2813-a-short-run-without-hooks-reached-no-race.md) | A short run without hooks reached no rare race | current |
 | [3150](3150-a-check-of-the-fault-tests-since-the-release.md) | A check of the fault tests that changed since the release | current |
+| [3217](3217-nodes-of-unit-tests-shared-a-directory.md) | The nodes of some unit tests shared one scratch directory | current |
 
 ## Benchmarks and runs on separate machines
 

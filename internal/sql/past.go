@@ -43,10 +43,15 @@ func (b *txnBlock) readPast(ctx context.Context, at base.Timestamp) error {
 		return err
 	}
 	past, err := cataloghistory.At(ctx, b.engine.Plane, present, at)
-	if err == nil {
-		b.txn.ReadPast(past.WithoutHeirs())
+	if err != nil {
+		return err
 	}
-	return err
+	if r := past.Committing; r != nil {
+		return pgerr.New(pgerr.NotInPrerequisiteState, "a transaction that writes and replaces table %q was committing at that moment", r.Object.Name).
+			WithHint("Take a moment %v earlier or %v later: the snapshot %d or %d.", at.Sub(r.ReservedAt), r.At.Sub(at)+1, r.ReservedAt, r.At+1)
+	}
+	b.txn.ReadPast(past.WithoutHeirs())
+	return nil
 }
 
 // CopyAsOf makes a new table with the columns and rows that another had at a time, and returns the number of rows.

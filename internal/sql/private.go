@@ -450,6 +450,7 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	t, text := b.txn, b.ddlText
 	t.KeepShut(b.locks.Fenced())
 	t.GuardCopies(b.locks.Fenced())
+	t.MarkDiscardedRows()
 	if len(b.channels.notified) > 0 {
 		t.FenceDDL()
 	}

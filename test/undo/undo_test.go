@@ -145,3 +145,20 @@ func TestADroppedTableComesBackUntilTheDiskIsShort(t *testing.T) {
 	awaitTooOld(t, conn, asOf(snapshot)+"SELECT count(*) FROM lost")
 	expect(t, conn, "SELECT retention, oldest < "+before+", short_of_space FROM ledgerline.history", "01:00:00|f|t")
 }
+
+func TestNoPastSnapshotHasTheMiddleOfABlockThatTruncates(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}}).Node(1).Connect()
+	for i, last := range []string{"TRUNCATE", "DROP TABLE"} {
+		table := fmt.Sprint("t", i)
+		conn.Do("CREATE TABLE " + table + " AS SELECT 1 AS n")
+		began := conn.Int("SELECT ledgerline.snapshot()")
+		conn.Do(fmt.Sprintf("BEGIN; UPDATE %s SET n = 2; %s %[1]s; COMMIT", table, last))
+		const period = "SELECT (ledgerline.partial_commits_since($1)::json -> -1 ->> $2::int)::bigint"
+		before, after := conn.Int(period, began, 0), conn.Int(period, began, 1)
+		conn.Fails(pgerr.NotInPrerequisiteState, asOf(after)+"TABLE "+table)
+		conn.Do(asOf(before))
+		expect(t, conn, "TABLE "+table, "1")
+		conn.Do("ROLLBACK")
+	}
+}

@@ -71,6 +71,8 @@ const (
 	// Emptied says that the index has none of the table's former rows, and Written that the transaction has also written the table.
 	Emptied
 	Written
+	// Discarded says that the commit stores rows in the index that it gives up, for the change feed.
+	Discarded
 )
 
 // IsPrivate reports whether s is a transaction's own.

@@ -97,6 +97,8 @@ type Past struct {
 	Needs map[catalog.TableID]catalog.Needs
 	// LostKeys has the records of that kind from the time on, oldest first.
 	LostKeys []Record
+	// Committing, if set, is of a table whose rows at that time may be from the middle of the transaction that replaces it.
+	Committing *Record
 }
 
 // At returns the catalog as of a time at or above the GC safe point. present must have been the newest version after that time.
@@ -104,17 +106,21 @@ func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.
 	var former []*catalog.Table
 	through, needs := map[catalog.TableID]base.Timestamp{}, map[catalog.TableID]catalog.Needs{}
 	var lostKeys []Record
+	var committing *Record
 	err := scanAll(ctx, etcd, at, func(r Record) {
 		if r.LostKeys {
 			lostKeys = append(lostKeys, r)
 		} else if r.isDefinition() && through[r.Object.ID] == 0 {
 			former, through[r.Object.ID], needs[r.Object.ID] = append(former, r.Object), r.At, r.Needs
+			if r.Needs&catalog.Discarded != 0 && r.ReservedAt != 0 && r.ReservedAt < at {
+				committing = &r
+			}
 		}
 	})
 	if err != nil {
 		return Past{}, err
 	}
-	return Past{present.Reverted(former), through, needs, lostKeys}, nil
+	return Past{present.Reverted(former), through, needs, lostKeys, committing}, nil
 }
 
 // Unaltered returns the last time, from a given one on, that has nothing of a transaction which has outdated a definition.
