@@ -10,7 +10,7 @@ There were two causes. A commit left out its writes to an index that it was itse
 The commit now stores such rows, without index entries, in place of the checks that it made for them. `SET UNLOGGED` is dated after the rows.
 To store them only for a published table would save work, but publications are not in the catalog, and one can be made at any time.
 
-The cost is that those rows are written, and count toward the commit's size. They are still left out if the block has also rewritten the table, or added a column to it.
+The cost is that those rows are written. At first they counted toward the transaction's limit, which failed a block that used to fit. They are still left out if the block has changed the table's columns before, since the history lacks that definition.
 
 We were wrong that no statement can read them. An independent check did, with `past_definitions`, at a moment between the commit and the install of its DDL.
 The history now marks such a commit, and those milliseconds are refused, as a restore refuses them. The mark comes with the install, so a superuser who asks for the present moment just then is not refused yet.

@@ -1,7 +1,10 @@
 package table
 
 import (
+	"slices"
+
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 )
 
@@ -19,7 +22,7 @@ func (t *Txn) MarkDiscardedRows() {
 		}
 		schema := t.ddl.schema
 		shared := schema.Published().TableByID(buffered.ID)
-		if shared == nil || shared.Unlogged || shared.Primary().ID != buffered.Primary.ID || len(shared.Columns) != len(buffered.Columns) {
+		if shared == nil || shared.Unlogged || shared.Primary().ID != buffered.Primary.ID || !slices.EqualFunc(shared.Columns, buffered.Columns, holdsTheSame) {
 			continue
 		}
 		if schema.Truncates(shared.ID) || schema.TableByID(shared.ID) == nil && schema.Discards(shared.ID) {
@@ -30,11 +33,14 @@ func (t *Txn) MarkDiscardedRows() {
 	}
 }
 
+func holdsTheSame(a, b catalog.Column) bool { return a.Dropped == b.Dropped && a.Type.Same(b.Type) }
+
 // addDiscardedRows comes before addReplacedChecks, since each row takes the place of its check.
 func (d *derivation) addDiscardedRows() error {
 	if d.ddl == nil {
 		return nil
 	}
+	start := len(d.batch.Writes)
 	for _, buffered := range d.ddl.discarded {
 		for w := range d.buffer.Outcome(buffered) {
 			row, err := d.rowWrite(buffered.Table, w)
@@ -44,5 +50,6 @@ func (d *derivation) addDiscardedRows() error {
 			*d.addOnce(row) = row
 		}
 	}
+	d.unreadable += txn.Charge(d.batch.Writes[start:])
 	return nil
 }
