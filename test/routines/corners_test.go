@@ -2,6 +2,7 @@ package routines
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -53,14 +54,41 @@ func TestEachCallHasItsOwnCollation(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(`CREATE FUNCTION small(s text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN lower(s); END';
-		CREATE FUNCTION copied(s text) RETURNS text IMMUTABLE RETURN lower(s);
+		CREATE FUNCTION copied(s text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(s)';
+		CREATE FUNCTION bound(s text) RETURNS text IMMUTABLE RETURN lower(s);
 		CREATE TABLE t (plain text, c text COLLATE "C"); CREATE INDEX ON t (copied(plain)); CREATE UNIQUE INDEX ON t (copied(c));
 		INSERT INTO t VALUES ('É', 'É'), (NULL, 'é')`)
 	gives(t, conn, `SELECT min(small(plain)), min(small(plain COLLATE "C")), min(small(c)), min(small(c COLLATE "default")), min(copied(plain)), min(copied(c)) FROM t`, "é|É|É|é|é|É")
+	gives(t, conn, `SELECT min(bound(c)), min(bound(plain COLLATE "C")) FROM t`, "é|é")
+	conn.Fails(pgerr.UniqueViolation, "CREATE UNIQUE INDEX ON t (bound(c))")
 	conn.Fails(pgerr.FeatureNotSupported, `CREATE INDEX ON t (copied(plain COLLATE "C"))`)
 	conn.Do(`ALTER TABLE t ALTER plain TYPE text COLLATE "C"`)
 	conn.Do("SET enable_seqscan = off")
 	gives(t, conn, "SELECT plain FROM t WHERE copied(plain) = 'É'", "É")
+}
+
+func TestFunctionsKeepTheirPlansAndArguments(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do(`CREATE FUNCTION fallback() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 3; END'; CREATE TABLE n (id int PRIMARY KEY, v int)`)
+	conn.Do(`INSERT INTO n SELECT i, i FROM generate_series(1, 1000) i`)
+	conn.Do(`ANALYZE n`)
+	for query, bad := range map[string]string{
+		`SELECT v FROM n WHERE id = coalesce(nullif(7, 0), (SELECT fallback()))`:        "Seq Scan",
+		`SELECT count(*) FROM n a JOIN n b ON a.v = coalesce(b.v, (SELECT fallback()))`: "Nested Loop",
+	} {
+		if plan := strings.Join(conn.Rows("EXPLAIN "+query), "\n"); strings.Contains(plan, bad) {
+			t.Errorf("%s:\n%s", query, plan)
+		}
+	}
+
+	conn.Do(`CREATE FUNCTION generate_series(date, date) RETURNS SETOF date LANGUAGE sql AS 'VALUES ($1), ($2)'`)
+	gives(t, conn, `SELECT count(*) FROM generate_series(date '2020-01-01', date '2020-01-03')`, "2")
+
+	conn.Do(`CREATE TABLE a (shown text); CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE y text[] := ARRAY['id']; BEGIN
+		y := y || TG_ARGV; NEW.shown := concat_ws(' ', y[1], 2 = ANY (TG_ARGV::int[]), (SELECT sum(i) FROM unnest(TG_ARGV::int[]) i)); RETURN NEW; END$$;
+		CREATE TRIGGER g BEFORE INSERT ON a FOR EACH ROW EXECUTE FUNCTION fire(1, 2)`)
+	gives(t, conn, `INSERT INTO a DEFAULT VALUES RETURNING shown`, "id t 3")
 }
 
 func TestADumpHasAReturnBodyUnlessThatNeedsItself(t *testing.T) {

@@ -44,6 +44,8 @@ var errTooComplex = pgerr.New(pgerr.StatementTooComplex, "stack depth limit exce
 
 // A Binder binds the expressions of one statement. The zero value is ready.
 type Binder struct {
+	elementsOnly *pg.TypeCast // see Elements
+
 	// Params starts as the types that the client declared, with Unknown for any
 	// that it left open. It grows and is filled in as parameters are met.
 	Params []datum.Type

@@ -3,6 +3,8 @@ package bind
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -25,11 +27,18 @@ func (b *Binder) hasElements(e *expr.Expr) bool {
 	param := 0
 	for _, v := range b.Variables.List {
 		if param == e.Index {
-			return IsShifted(v.Type)
+			return v.HasElements || IsShifted(v.Type)
 		}
 		param += 1 + len(v.Fields)
 	}
 	return false
+}
+
+// Elements is Untyped for an array whose beginning does not matter to its reader.
+func (b *Binder) Elements(n *pg.Node, s Scope, c Clause) (*expr.Expr, error) {
+	defer func(outer *pg.TypeCast) { b.elementsOnly = outer }(b.elementsOnly)
+	b.elementsOnly = n.GetTypeCast()
+	return b.Untyped(n, s, c)
 }
 
 // likeOneOf returns the type t for a value that begins where one of some others does.

@@ -216,6 +216,8 @@ func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, 
 	if !isComparison && matchers == nil {
 		return nil, pgerr.Unsupported("the operator %s with ANY or ALL", symbol)
 	}
+	defer func(outer *pg.TypeCast) { s.elementsOnly = outer }(s.elementsOnly)
+	s.elementsOnly = n.Rexpr.GetTypeCast()
 	args, err := s.bindAll([]*pg.Node{n.Lexpr, n.Rexpr})
 	if err := cmp.Or(err, s.RefuseRecords("a comparison", args...)); err != nil {
 		return nil, err

@@ -70,11 +70,8 @@ func (s clauseBinder) ofOneType(e expr.Expr, construct string, args []*pg.Node) 
 	}
 	if err == nil && e.Op != expr.Coalesce {
 		err = s.RefuseRecords(construct, e.Args...)
-	} else if err == nil {
-		s.onDemand(e.Args[1:]...)
-		if s.hasElements(e.Args[0]) && IsShifted(e.Type) {
-			e.Type = e.Args[0].Type
-		}
+	} else if err == nil && s.hasElements(e.Args[0]) && IsShifted(e.Type) {
+		e.Type = e.Args[0].Type
 	}
 	return &e, err
 }
@@ -116,7 +113,6 @@ func (s clauseBinder) cases(n *pg.CaseExpr) (_ *expr.Expr, err error) {
 		e.Args = append(e.Args, test, results[i+1])
 	}
 	e.Args = append(e.Args, results[0])
-	s.onDemand(e.Args[1:]...)
 	return e, err
 }
 

@@ -168,7 +168,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		b.OnRoutine(n, c.object)
 	}
 	call, err := b.complete(c, best[0], args, n.Location)
-	if err == nil {
+	if err == nil && !call.Routine.Bound { // a RETURN body keeps the collation that it was made with
 		call.Collation, err = s.collationOfCall(n, args)
 	}
 	return call, nil, err

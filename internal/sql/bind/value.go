@@ -141,6 +141,9 @@ func (s clauseBinder) cast(c *pg.TypeCast) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c == s.elementsOnly && t.Array && IsShifted(e.Type) {
+		e = &expr.Expr{Op: expr.Cast, Type: e.Type.Base(), Args: []*expr.Expr{e}}
+	}
 	if t == textType && s.FieldsOf(e) != nil { // it is then no longer a record
 		return &expr.Expr{Op: expr.Cast, Type: t, Args: []*expr.Expr{e}}, nil
 	}

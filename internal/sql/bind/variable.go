@@ -37,6 +37,7 @@ type Variable struct {
 	IsRow       bool
 	Fields      []expr.Field // nil for a record that has not been assigned
 	Collation   string
+	HasElements bool // known only in a statement with an array that IsShifted
 }
 
 // Types returns those of the parameters.
@@ -65,7 +66,10 @@ func (v *Variables) AppendKey(key []byte) []byte {
 	}
 	key = append(key, 0)
 	for _, variable := range v.List {
-		key = append(append(key, variable.Label...), 0)
+		key = append(append(key, variable.Label...), 0, 0)
+		if variable.HasElements {
+			key[len(key)-1] = 1
+		}
 		key = appendField(key, expr.Field{Name: variable.Name, Type: variable.Type, Fields: variable.Fields, Collation: variable.Collation}) // only a row has no type
 	}
 	return key

@@ -80,6 +80,9 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 		Set: make([]pushdown.Assignment, len(m.node.Set)), Returning: m.x.returns,
 	}
 	for i, set := range m.node.Set {
+		if m.x.mayWriteInSubquery(set.Value) {
+			return nil, nil
+		}
 		request.Set[i].Slot = set.Slot
 		if request.Set[i].Value, err = set.Value.Fold(env); err != nil {
 			return nil, err

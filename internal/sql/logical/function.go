@@ -52,8 +52,12 @@ func (b *Builder) arguments(n *pg.FuncCall, scope bind.Scope, clause bind.Clause
 		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not an aggregate function", functionName(n))
 	}
 	args = make([]*expr.Expr, len(n.Args))
+	argument := b.binder.Untyped
+	if functionName(n) == "unnest" {
+		argument = b.binder.Elements
+	}
 	for i := 0; i < len(args) && err == nil; i++ {
-		args[i], err = b.binder.Untyped(n.Args[i], scope, clause)
+		args[i], err = argument(n.Args[i], scope, clause)
 	}
 	if err == nil && expr.SetFunctions(functionName(n)) != nil {
 		err = b.binder.CollateArguments(n, args)

@@ -428,7 +428,7 @@ func (p *planner) rowCount(e *expr.Expr) float64 {
 }
 
 func (p *planner) rowsOfCall(call logical.Call) float64 {
-	if call.Name == "generate_series" {
+	if call.Name == "generate_series" && call.Routine == 0 {
 		first, firstKnown := p.integer(call.Args[0])
 		last, lastKnown := p.integer(call.Args[1])
 		if step, ok := p.integer(call.Args[2]); ok && firstKnown && lastKnown && step != 0 {

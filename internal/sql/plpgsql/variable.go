@@ -290,6 +290,13 @@ func (f *frame) queryOver(visible []variable, q *Query, visit Visitor) (Outcome,
 			args.add(v.label, v.name, v.Value)
 		}
 	}
+	if slices.ContainsFunc(args.List, func(v bind.Variable) bool { return bind.IsShifted(v.Type) }) {
+		param := 0
+		for i, v := range args.List {
+			args.List[i].HasElements = v.Type.Array && args.values[param].Len() > 0
+			param += 1 + len(v.Fields)
+		}
+	}
 	return f.host.Run(q, &args.Variables, args.values, visit)
 }
 
