@@ -14,3 +14,5 @@ The cost: such a block waits for the table's open readers and writers, and later
 **What stays.** A write between a block's `DROP TABLE` and its `CREATE TABLE` still comes before the block, and so does one beside the drop of a column that is added again. That is a serial order, since the block has not read the table. We did not lock at every drop: a dropped child's lock holds up deletes from its parents through any build that follows, and a column's holds up the whole table. During an upgrade there are no locks, and `TRUNCATE` is as in the last release.
 
 Test: `TestAWriteComesAfterABlockThatWouldDiscardIt`. Three older cases relied on a `TRUNCATE` without a lock, and now use `DROP TABLE`.
+
+An independent check read the changed tests. Two are eased, by design. The case in `due_lock_test.go` that now reads `log` had guarded against this very lock, and `discardWithoutCopying` had asserted the loss for `TRUNCATE`. `validateWithoutRows` and `test/txn/held_locks_test.go` are as strict as before, and the rest are stricter.

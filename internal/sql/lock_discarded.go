@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/tablelock"
 )
 
 // lockDiscarded follows DDL in a block. It takes the due locks on just those tables where the commit would destroy a write
@@ -21,15 +22,36 @@ func (s *Session) lockDiscarded(ctx context.Context) error {
 		if !l.Mode.BlocksWrites() || !s.block.endangersWrites(l.Table) || locks.Holds(l) {
 			continue
 		}
-		wasFenced := slices.Contains(locks.Fenced(), l.Table)
-		if err := locks.Lock(ctx, l, s.settings.LockTimeout); err != nil {
+		if err := s.lockEarly(ctx, l); err != nil {
 			return err
-		}
-		if !wasFenced {
-			locks.early = append(locks.early, l.Table)
 		}
 	}
 	return nil
+}
+
+// lockAhead takes the lock of a block's TRUNCATE before that becomes due. To wait with the due lock
+// would deadlock with the next DDL of whoever is waited for.
+func (s *Session) lockAhead(ctx context.Context, l tablelock.Lock) error {
+	if s.block.locks.phase == mixed || s.engine.Plane.Version() < wire.V6 {
+		return nil
+	}
+	schema, err := s.planner.schema(ctx)
+	if err != nil || !schema.OthersCanWrite(l.Table) {
+		return err
+	}
+	l.Kind = tablelock.Explicit
+	return s.lockEarly(ctx, l)
+}
+
+// lockEarly keeps a table's writers out, without making the block mixed.
+func (s *Session) lockEarly(ctx context.Context, l tablelock.Lock) error {
+	locks := &s.block.locks
+	wasFenced := slices.Contains(locks.Fenced(), l.Table)
+	err := locks.Lock(ctx, l, s.settings.LockTimeout)
+	if err == nil && !wasFenced {
+		locks.early = append(locks.early, l.Table)
+	}
+	return err
 }
 
 // endangersWrites reports whether the block has emptied a table, or has read one and then given up values or names that the
@@ -43,12 +65,29 @@ func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
 	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
 }
 
-// checkCopies follows DDL in a block that had locked so many tables before it. If the block has written, it may have
-// copied a table that the statement has only now locked, and discards. A write before the lock would have missed that copy.
-func (b *txnBlock) checkCopies(ctx context.Context, before int) error {
-	if b.txn == nil || !b.txn.HasDDL() || !b.locks.HasRunAWrite() {
+// discardedUnderLock returns the tables that the block has locked, and of which it discards something.
+func (b *txnBlock) discardedUnderLock() []catalog.TableID {
+	if b.txn == nil || !b.txn.HasDDL() {
+		return nil
+	}
+	return slices.DeleteFunc(b.locks.Fenced(), func(id catalog.TableID) bool { return !b.txn.PrivateSchema().Discards(id) })
+}
+
+// checkCopies follows DDL that may discard a table. If the block had read that and written anything before it was locked, by whichever
+// statement, a copy may have missed a write. The number of locked tables, and those that were discarded too, are from before the statement.
+func (b *txnBlock) checkCopies(ctx context.Context, locked int, discarded []catalog.TableID) error {
+	if !b.locks.HasRunAWrite() || isolationLevel(b.isolation) == txn.Serializable {
 		return nil
 	}
 	fenced := b.locks.Fenced()
-	return b.txn.CheckCopiesOf(ctx, fenced[min(before, len(fenced)):])
+	copied := slices.DeleteFunc(b.discardedUnderLock(), func(id catalog.TableID) bool {
+		if slices.Index(fenced, id) >= locked {
+			return b.txn.KeepsSnapshot() // checkUnwritten serves that
+		}
+		return slices.Contains(discarded, id) || !b.locks.WorkedBeforeFence(id)
+	})
+	if len(copied) == 0 {
+		return nil
+	}
+	return b.txn.CheckCopiesOf(ctx, copied)
 }

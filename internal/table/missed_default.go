@@ -43,13 +43,14 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 			return nil
 		}
 		var replaced []int
+		former := map[int]*catalog.Column{}
 		for slot := range now.Columns {
 			if now.Columns[slot].DefaultAt > then.Revision || now.HasNewDefault(slot, then) {
-				replaced = append(replaced, slot)
+				replaced, former[slot] = append(replaced, slot), now.ConvertedUnder(d.eval.env, slot, then)
 			}
 		}
 		return d.checkInserted(buffered, table, replaced, errMissedDefault, func(slot int, value datum.Datum) bool {
-			return now.ColumnUnder(slot, then).MayDefaultTo(table.Columns[slot].Type, value)
+			return former[slot] == nil || former[slot].MayDefaultTo(table.Columns[slot].Type, value)
 		})
 	}
 	err := check(d.used.firstWriteTo(buffered).shared)

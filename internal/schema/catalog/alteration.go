@@ -267,9 +267,10 @@ func (t *Table) LacksDefaults(stored int) bool {
 }
 
 // CannotFill reports whether a row with that many columns lacks a volatile default that has since been dropped or replaced.
-func (t *Table) CannotFill(stored int) bool {
+// unmarked says that LaterDefault may be missing where it is due. A default that is still volatile is then taken for the first.
+func (t *Table) CannotFill(stored int, unmarked bool) bool {
 	return slices.ContainsFunc(t.Columns[min(stored, len(t.Columns)):], func(c Column) bool {
-		return c.Filled && (c.LaterDefault || c.Default == nil && c.Sequence == nil)
+		return c.Filled && (c.LaterDefault || c.Default == nil && c.Sequence == nil || unmarked && c.Default != nil && c.Default.Volatility() != expr.Volatile)
 	})
 }
 
@@ -291,7 +292,7 @@ func (t *Table) MayHaveLostDefault(stored int, unmarked bool) bool {
 			return true
 		}
 	}
-	return t.CannotFill(stored) || unmarked && t.LacksDefaults(stored)
+	return t.CannotFill(stored, unmarked)
 }
 
 // abandonAlteration ends a failed Alteration. If rows may have been given values for its new columns,

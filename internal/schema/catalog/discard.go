@@ -2,10 +2,16 @@ package catalog
 
 // This file says what a private schema takes from a table that other sessions can write.
 
+// OthersCanWrite reports whether an id is that of such a table.
+func (s *Schema) OthersCanWrite(id TableID) bool {
+	t := s.Published().TableByID(id)
+	return t != nil && t.Materialized == nil && !s.Published().IsTemporary(t.Namespace)
+}
+
 // writable returns such a table as it is published, or nil if it is none or s has not changed it.
 func (s *Schema) writable(id TableID) *Table {
-	if old := s.Published().TableByID(id); old != nil && s.Drafts(id) && old.Materialized == nil && !s.Published().IsTemporary(old.Namespace) {
-		return old
+	if s.Drafts(id) && s.OthersCanWrite(id) {
+		return s.Published().TableByID(id)
 	}
 	return nil
 }
@@ -15,10 +21,19 @@ func (s *Schema) Truncates(id TableID) bool {
 	return s.writable(id) != nil && s.drafted[id]&Emptied != 0
 }
 
-// Replaces reports whether it has dropped the table, and given the name to another.
+// Replaces reports whether it has dropped the table, and given the name to another or to a view, also in a schema that it has made again.
 func (s *Schema) Replaces(id TableID) bool {
 	old := s.writable(id)
-	return old != nil && s.tables[id] == nil && s.Table(old.FullName()) != nil
+	if old == nil || s.tables[id] != nil {
+		return false
+	}
+	heir := s.Object(old.FullName())
+	if was := s.Published().Scope(old.Namespace); heir == nil && was != nil {
+		if is := s.Object(was.FullName()); is != nil {
+			heir = s.Object(Name{is.ID, old.Name})
+		}
+	}
+	return heir != nil && (heir.IsTable() || old.IsTable() && heir.View != nil)
 }
 
 // Discards reports whether it gives up the values of the table or of one of its columns, or gives their name to others.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/value/datum"
@@ -58,7 +59,8 @@ func (t *Table) HasNewDefault(slot int, earlier *Table) bool {
 	}
 	before, after := withoutCasts(was.Default), withoutCasts(is.Default)
 	if before.Op == expr.Const && after.Op == expr.Const {
-		return !isValue(before, after.Type, after.Value)
+		written := cmp.Or(is.Written, after)
+		return !isValue(before, after.Type, after.Value) && !isValue(cmp.Or(was.Written, before), written.Type, written.Value)
 	}
 	return before.String() != after.String()
 }
@@ -74,6 +76,34 @@ func (c *Column) MayDefaultTo(t datum.Type, value datum.Datum) bool {
 		return value.IsNull()
 	}
 	return c.Default == nil || c.Default.Op != expr.Const || isValue(c.Default, t, value)
+}
+
+// ConvertedUnder is ColumnUnder for a row that has since followed the table's rewrites, which have converted a constant default's value too.
+// It returns nil if there is no telling what that has become.
+func (t *Table) ConvertedUnder(env *expr.Env, slot int, earlier *Table) *Column {
+	was := t.ColumnUnder(slot, earlier)
+	if t.Rewritten == nil || t.Primary().ID == earlier.Primary().ID || slot >= len(earlier.Columns) || was.Default == nil || was.Default.Op != expr.Const {
+		return was
+	}
+	if t.Rewritten.From != earlier.Primary().ID {
+		return nil
+	}
+	for _, c := range t.Rewritten.Conversions {
+		if c.Slot != slot {
+			continue
+		}
+		if slices.ContainsFunc(c.Value.Columns(), func(read int) bool { return read != slot }) {
+			return nil
+		}
+		row := make([]datum.Datum, len(t.Columns))
+		row[slot] = was.Default.Value
+		value, err := c.eval(env, row)
+		if err != nil {
+			return nil
+		}
+		return &Column{Default: &expr.Expr{Op: expr.Const, Type: c.Value.Type, Value: value}}
+	}
+	return was
 }
 
 func (c *Column) draws() bool {
