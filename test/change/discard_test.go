@@ -2,6 +2,7 @@ package change
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -22,13 +23,15 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 			f.admin.Do(fmt.Sprintf(`CREATE SCHEMA s%d; SET search_path = s%[1]d; CREATE TABLE t (id int PRIMARY KEY, v int); CREATE INDEX by_v ON t (v);
 				CREATE TABLE log (id int); INSERT INTO t VALUES (1, 1); INSERT INTO log VALUES (1)`, cases))
 			other.Do(fmt.Sprintf("SET search_path = s%d; SET lock_timeout = '1min'", cases))
-			f.admin.Do(block)
+			f.admin.Do(strings.ReplaceAll(block, "@", fmt.Sprint("s", cases)))
 			test(f, other)
 		})
 	}
 	for _, block := range []string{
 		"BEGIN; TRUNCATE t", repeatable + "TABLE t; TRUNCATE t", serializable + "TRUNCATE t", "BEGIN; DROP TABLE t; CREATE TABLE t (id int)",
 		"BEGIN; TRUNCATE t; SAVEPOINT s; TABLE t; ROLLBACK TO s",
+		"BEGIN; CREATE TABLE u (id int); DROP TABLE t; CREATE VIEW t AS SELECT id FROM u",
+		"BEGIN; DROP SCHEMA @ CASCADE; CREATE SCHEMA @; CREATE TABLE t (id int)",
 	} {
 		run(block, func(f *fixture, other *testcluster.Conn) {
 			other.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 10; "+insert)
@@ -74,6 +77,7 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		{"INSERT INTO log SELECT v FROM t", "DELETE FROM t", "TRUNCATE t", pgerr.SerializationFailure},
 		{"INSERT INTO log SELECT v FROM t", "UPDATE t SET v = 2", "ALTER TABLE t DROP v", pgerr.SerializationFailure},
 		{"INSERT INTO log SELECT v FROM t", "TABLE t", "ALTER TABLE t ADD w float DEFAULT random(); ALTER TABLE t DROP v; COMMIT", ""},
+		{"INSERT INTO log SELECT v FROM t", insert, "ALTER TABLE t RENAME TO old; DROP TABLE old", pgerr.SerializationFailure},
 		{"UPDATE t SET v = 2", "TABLE t", "ALTER TABLE t DROP v, ALTER id TYPE text; COMMIT", ""},
 		{"TABLE t", insert, "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v; COMMIT", ""},
 		{"TABLE t", insert, "LOCK t IN SHARE MODE; CREATE TABLE copy AS TABLE t; DROP TABLE t; COMMIT", ""},
@@ -81,6 +85,25 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		run("BEGIN; "+c.before, func(f *fixture, other *testcluster.Conn) {
 			other.Do(c.write)
 			f.want(c.rest, testcluster.Code(f.admin.Try(c.rest)), c.want)
+		})
+	}
+	for _, begin := range []string{"BEGIN; ", repeatable} {
+		for _, rest := range []string{"DROP TABLE child; DROP TABLE t", "LOCK t; DROP TABLE t CASCADE", "TRUNCATE t CASCADE"} {
+			for write, want := range map[string]pgerr.Code{insert: pgerr.SerializationFailure, "TABLE t": ""} {
+				run("CREATE TABLE child (id int REFERENCES t)", func(f *fixture, other *testcluster.Conn) {
+					f.admin.Do(begin + "INSERT INTO log SELECT v FROM t")
+					other.Do(write)
+					f.want(begin+rest, testcluster.Code(f.admin.Try(rest+"; COMMIT")), want)
+				})
+			}
+		}
+	}
+	for _, step := range []string{"CREATE INDEX ON t (v, id)", "ALTER TABLE t ADD w int", "LOCK t", "TRUNCATE t"} {
+		run("BEGIN; TABLE t", func(f *fixture, other *testcluster.Conn) { // a TRUNCATE that waits for the block is not in its way
+			truncated := f.startWaiting(other, "BEGIN; TRUNCATE t; COMMIT")
+			f.admin.Do(step + "; COMMIT")
+			f.must(<-truncated)
+			f.wantRows("SELECT count(*) FROM t", "0")
 		})
 	}
 	run(serializable+"INSERT INTO log SELECT v FROM t; ALTER TABLE t DROP v", func(f *fixture, other *testcluster.Conn) {

@@ -32,6 +32,7 @@ func TestABlockLosesNoWriteDuringAnUpgrade(t *testing.T) {
 		{insert, volatile + " | ALTER TABLE @ ALTER w SET DEFAULT 2", "COMMIT", retry},
 		{insert, volatile + " | ALTER TABLE @ ALTER w DROP DEFAULT | ALTER TABLE @ ALTER w TYPE text", "COMMIT", retry},
 		{insert, volatile + " | CREATE INDEX ON @ (w)", "COMMIT", ""},
+		{insert, volatile + " | ALTER TABLE @ ADD UNIQUE (w) | COMMENT ON COLUMN @.w IS 'x'", "COMMIT", ""},
 	} {
 		in := strings.NewReplacer("@", fmt.Sprint("t", i)).Replace
 		other.Do(in("CREATE TABLE @ (id int PRIMARY KEY, v int); CREATE TABLE @_copy (v int)"))
