@@ -1067,6 +1067,10 @@ This page is generated. [README.md](README.md) says how.
 | [3078](3078-a-dropped-constraint-judged-its-caller.md) | A constraint that a function had dropped judged its caller | current |
 | [3079](3079-functions-in-arguments-of-execute.md) | A function in an argument of EXECUTE got 42883 | current |
 | [3080](3080-dumps-keep-their-calls.md) | A dump or a restore could still redirect a call | current |
+| [3081](3081-a-return-body-took-a-collation.md) | A RETURN body took its argument's collation | current |
+| [3082](3082-a-subquery-in-coalesce-lost-its-index.md) | A subquery in coalesce lost its index | current |
+| [3083](3083-an-overload-of-generate-series.md) | An overload of generate_series got XX000 | current |
+| [3084](3084-right-uses-of-tg-argv-were-refused.md) | Right uses of TG_ARGV were refused | current |
 | [3100](3100-a-blocks-truncate-locks-its-table.md) | A block's TRUNCATE emptied a later write | current |
 | [3101](3101-a-copy-in-the-client-missed-a-write.md) | A copy that the client held missed a write | current |
 | [3102](3102-a-copy-without-a-lock.md) | A copy without a lock lost writes | current |
@@ -1077,6 +1081,11 @@ This page is generated. [README.md](README.md) says how.
 | [3107](3107-a-trigger-came-and-went.md) | An open write missed a trigger or a default that came and went | current |
 | [3108](3108-a-conversion-read-a-dropped-default.md) | An open insert was converted from a dropped default | current |
 | [3109](3109-an-open-insert-outlasted-a-move.md) | An open insert outlasted the move of a column | current |
+| [3110](3110-a-waiting-truncate-deadlocked.md) | A waiting TRUNCATE deadlocked with a migration | current |
+| [3111](3111-an-earlier-lock-hid-a-missed-write.md) | An earlier lock hid a missed write | current |
+| [3112](3112-a-constraint-failed-an-insert-in-an-upgrade.md) | A new constraint failed an insert during an upgrade | current |
+| [3113](3113-a-converted-row-kept-a-replaced-default.md) | A converted row kept a replaced default | current |
+| [3114](3114-other-heirs-of-a-dropped-table.md) | A write was lost beside other heirs of a dropped table | current |
 | [3120](3120-a-copied-row-lost-a-new-column.md) | A copied row lost a new or wider column | current |
 | [3121](3121-a-routines-statement-time.md) | Each statement of a routine had its own statement_timestamp | current |
 | [3122](3122-a-default-kept-an-old-argument.md) | A column's default kept a function's old default argument | current |
