@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -226,4 +227,35 @@ func TestAnIncrementDoesNotFollowThatOfACopy(t *testing.T) {
 		restoreWhole(t, chain)
 		expect(t, conn, "SELECT array_agg(k) FROM t", "{original}")
 	}
+}
+
+func TestKnownBugAnIncrementFollowsAPlainBackupOfACopy(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}})
+	node, chain := c.Node(1), options(c, t.TempDir())
+	node.Connect().Do("CREATE TABLE t (k text PRIMARY KEY)")
+	node.Stop()
+	original := node.CopyDisk()
+	node.Restart()
+	node.Connect().Do("INSERT INTO t VALUES ('copy')")
+	plain := must(backup.Backup(t.Context(), chain))
+	node.Stop()
+	node.RestoreDisk(original)
+	node.Restart()
+	conn := node.Connect()
+	testcluster.Eventually(t, "the original's time to pass the copy's", func() error {
+		if now := conn.Int("SELECT ledgerline.snapshot()"); now <= plain.Snapshot {
+			return fmt.Errorf("it is %d", now)
+		}
+		return nil
+	})
+	chain.Incremental = true
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t")
+	restoreWhole(t, chain)
+	var bug error
+	if rows := conn.Rows("TABLE t"); len(rows) > 0 {
+		bug = fmt.Errorf("the restore has %q", rows)
+	}
+	knownbug.Expect(t, bug)
 }

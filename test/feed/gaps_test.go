@@ -1,10 +1,12 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -150,4 +152,16 @@ func TestWritesArriveWhoseTransactionThenTakesTheirTableAway(t *testing.T) {
 		c.expect(conn, "delete t 2|NULL, update t 1|1, insert t 3|0"+more)
 		conn.Do("DROP TABLE IF EXISTS t")
 	}
+}
+
+func TestKnownBugAWriteBetweenAnAlterAndATruncateDoesNotArrive(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
+	c := subscribe(t, conn, "p", "FOR TABLE t WITH (publish = 'insert')")
+	c.start(n)
+	conn.Do("BEGIN; ALTER TABLE t ADD v int; INSERT INTO t VALUES (1, 1); TRUNCATE t; COMMIT")
+	bug := errors.New("nothing has arrived")
+	c.catchUp(conn, func([]change) { bug = nil })
+	knownbug.Expect(t, bug)
 }
