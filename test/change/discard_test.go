@@ -30,7 +30,6 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 	for _, block := range []string{
 		"BEGIN; TRUNCATE t", repeatable + "TABLE t; TRUNCATE t", serializable + "TRUNCATE t", "BEGIN; DROP TABLE t; CREATE TABLE t (id int)",
 		"BEGIN; TRUNCATE t; SAVEPOINT s; TABLE t; ROLLBACK TO s",
-		"BEGIN; CREATE TABLE u (id int); DROP TABLE t; CREATE VIEW t AS SELECT id FROM u",
 		"BEGIN; DROP SCHEMA @ CASCADE; CREATE SCHEMA @; CREATE TABLE t (id int)",
 	} {
 		run(block, func(f *fixture, other *testcluster.Conn) {
@@ -44,6 +43,7 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 	for _, block := range []string{
 		"BEGIN; SELECT sum(v) FROM t; ALTER TABLE t DROP v", "BEGIN; SELECT v FROM t WHERE id = 1; ALTER TABLE t RENAME v TO old",
 		"BEGIN; TABLE t; ALTER TABLE t RENAME TO old", repeatable + "TABLE t; DROP TABLE t", "BEGIN; SAVEPOINT s; TABLE t; ROLLBACK TO s; DROP TABLE t",
+		"BEGIN; CREATE TABLE u (id int); DROP TABLE t; CREATE VIEW t AS SELECT id FROM u",
 	} {
 		run(block, func(f *fixture, other *testcluster.Conn) {
 			other.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 10; "+insert)
