@@ -65,29 +65,12 @@ func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
 	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
 }
 
-// discardedUnderLock returns the tables that the block has locked, and of which it discards something.
-func (b *txnBlock) discardedUnderLock() []catalog.TableID {
-	if b.txn == nil || !b.txn.HasDDL() {
-		return nil
-	}
-	return slices.DeleteFunc(b.locks.Fenced(), func(id catalog.TableID) bool { return !b.txn.PrivateSchema().Discards(id) })
-}
-
-// checkCopies follows DDL that may discard a table. If the block had read that and written anything before it was locked, by whichever
-// statement, a copy may have missed a write. The number of locked tables, and those that were discarded too, are from before the statement.
-func (b *txnBlock) checkCopies(ctx context.Context, locked int, discarded []catalog.TableID) error {
-	if !b.locks.HasRunAWrite() || isolationLevel(b.isolation) == txn.Serializable {
+// checkCopies follows DDL in a block that had locked so many tables before it. If the block has written, it may have
+// copied a table that the statement has only now locked, and discards. A write before the lock would have missed that copy.
+func (b *txnBlock) checkCopies(ctx context.Context, before int) error {
+	if b.txn == nil || !b.txn.HasDDL() || !b.locks.HasRunAWrite() {
 		return nil
 	}
 	fenced := b.locks.Fenced()
-	copied := slices.DeleteFunc(b.discardedUnderLock(), func(id catalog.TableID) bool {
-		if slices.Index(fenced, id) >= locked {
-			return b.txn.KeepsSnapshot() // checkUnwritten serves that
-		}
-		return slices.Contains(discarded, id) || !b.locks.WorkedBeforeFence(id)
-	})
-	if len(copied) == 0 {
-		return nil
-	}
-	return b.txn.CheckCopiesOf(ctx, copied)
+	return b.txn.CheckCopiesOf(ctx, fenced[min(before, len(fenced)):])
 }

@@ -36,11 +36,11 @@ func (t *Txn) checkCopies(ctx context.Context) error {
 	return nil
 }
 
-// CheckCopiesOf makes the same check at once, for tables that a transaction with DDL has locked.
+// CheckCopiesOf makes the same check at once, for tables that a transaction with DDL has just locked.
 // A read that is older than the retention does not fail it, although only inserts and updates can then be seen.
 func (t *Txn) CheckCopiesOf(ctx context.Context, locked []catalog.TableID) error {
 	for _, read := range t.used.tablesRead {
-		if !slices.Contains(locked, read.ID) || !t.ddl.schema.Discards(read.ID) {
+		if t.KeepsSnapshot() || !slices.Contains(locked, read.ID) || !t.ddl.schema.Discards(read.ID) { // CheckUnwritten serves a snapshot
 			continue
 		}
 		if staging := t.Staging(read.ID); staging != nil && staging.HasFilled() { // its own job has written every row

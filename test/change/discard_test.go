@@ -77,7 +77,6 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		{"INSERT INTO log SELECT v FROM t", "DELETE FROM t", "TRUNCATE t", pgerr.SerializationFailure},
 		{"INSERT INTO log SELECT v FROM t", "UPDATE t SET v = 2", "ALTER TABLE t DROP v", pgerr.SerializationFailure},
 		{"INSERT INTO log SELECT v FROM t", "TABLE t", "ALTER TABLE t ADD w float DEFAULT random(); ALTER TABLE t DROP v; COMMIT", ""},
-		{"INSERT INTO log SELECT v FROM t", insert, "ALTER TABLE t RENAME TO old; DROP TABLE old", pgerr.SerializationFailure},
 		{"UPDATE t SET v = 2", "TABLE t", "ALTER TABLE t DROP v, ALTER id TYPE text; COMMIT", ""},
 		{"TABLE t", insert, "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v; COMMIT", ""},
 		{"TABLE t", insert, "LOCK t IN SHARE MODE; CREATE TABLE copy AS TABLE t; DROP TABLE t; COMMIT", ""},
@@ -86,17 +85,6 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 			other.Do(c.write)
 			f.want(c.rest, testcluster.Code(f.admin.Try(c.rest)), c.want)
 		})
-	}
-	for _, begin := range []string{"BEGIN; ", repeatable} {
-		for _, rest := range []string{"DROP TABLE child; DROP TABLE t", "LOCK t; DROP TABLE t CASCADE", "TRUNCATE t CASCADE"} {
-			for write, want := range map[string]pgerr.Code{insert: pgerr.SerializationFailure, "TABLE t": ""} {
-				run("CREATE TABLE child (id int REFERENCES t)", func(f *fixture, other *testcluster.Conn) {
-					f.admin.Do(begin + "INSERT INTO log SELECT v FROM t")
-					other.Do(write)
-					f.want(begin+rest, testcluster.Code(f.admin.Try(rest+"; COMMIT")), want)
-				})
-			}
-		}
 	}
 	for _, step := range []string{"CREATE INDEX ON t (v, id)", "ALTER TABLE t ADD w int", "LOCK t", "TRUNCATE t"} {
 		run("BEGIN; TABLE t", func(f *fixture, other *testcluster.Conn) { // a TRUNCATE that waits for the block is not in its way

@@ -76,13 +76,6 @@ func (s *Session) HasRunAWrite() bool {
 	return slices.ContainsFunc(s.entries, func(e held) bool { return e.Mode == RowExclusive && e.Kind == Implicit })
 }
 
-// WorkedBeforeFence reports whether HasUsed and HasRunAWrite were both true before the session kept a table's writers out.
-func (s *Session) WorkedBeforeFence(table catalog.TableID) bool {
-	fence := slices.IndexFunc(s.entries, func(e held) bool { return e.Table == table && e.isFence() })
-	then := Session{entries: s.entries[:max(fence, 0)]}
-	return then.HasUsed(table) && then.HasRunAWrite()
-}
-
 // Revision changes whenever another's lock may have come or gone. A snapshot that is older than a
 // lock is as good as a newer one, if this was the same before the snapshot as it is after the grant.
 func (s *Session) Revision() int64 { return s.service.mirror.Load().revision }
