@@ -10,9 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -350,25 +348,4 @@ func TestLimitFormerMembersThatKnowOfNoOtherNodeServeTheirOldDisks(t *testing.T)
 	}
 	crashAndRestart(founders...)
 	l.checkLacksLastTable(founders[0])
-}
-
-func TestKnownBugTheTimeQuorumTakesInAThirdNodeLate(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
-	c.Node(1).Connect().Do("CREATE TABLE t (id int PRIMARY KEY)")
-	c.AddSecond()
-	awaitVoters(t, c, c.Nodes...)
-	for _, n := range c.Nodes {
-		n.Point("clock.following").Hold()
-	}
-	add(c, c.Node(1)).Point("clock.following").Hold()
-	testcluster.Eventually(t, "three voters", func() error { return knowsVoters(c.Node(1), c.Nodes...) })
-	awaitCopies(t, c)
-	conn := c.Node(1).Connect()
-	c.Node(2).Kill()
-	err := conn.Try("SELECT count(*) FROM t")
-	if err != nil && testcluster.Code(err) != pgerr.CannotConnectNow {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, err)
 }

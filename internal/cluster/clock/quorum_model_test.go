@@ -25,6 +25,7 @@ func (m quorumModel) keeps(rule string) bool { return m.without != rule }
 
 type modelEpoch struct {
 	number  uint64
+	size    int // of members
 	members [3]member
 	start   base.Timestamp
 }
@@ -49,11 +50,11 @@ type quorumWorld struct {
 	stale     bool
 }
 
-func newQuorumWorld() (w quorumWorld) {
+func newQuorumWorld(size int) (w quorumWorld) {
 	for i := range w.registers {
 		w.registers[i] = register{process: 1}
 	}
-	w.epochs[0] = modelEpoch{number: 1, members: [3]member{{0, 1}, {1, 1}, {2, 1}}}
+	w.epochs[0] = modelEpoch{number: 1, size: size, members: [3]member{{0, 1}, {1, 1}, {2, 1}}}
 	return w
 }
 
@@ -95,7 +96,7 @@ func (m quorumModel) stepRound(w quorumWorld, i int, step func(string, func(*quo
 	if !m.keeps("fresh round") { // for a statement, or for a relay's caller
 		step("a caller joins a round that has begun", func(w *quorumWorld) { w.rounds[i].owed = w.passed })
 	}
-	if r.tally.answers >= majorityOf(len(e.members)) || r.tally.answers > 0 && !m.keeps("majority") {
+	if r.tally.answers >= majorityOf(e.size) || r.tally.answers > 0 && !m.keeps("majority") {
 		step("a round ends", func(w *quorumWorld) {
 			latest, passed := r.tally.high, r.tally.low
 			if !m.keeps("highest") {
@@ -107,7 +108,7 @@ func (m quorumModel) stepRound(w quorumWorld, i int, step func(string, func(*quo
 		})
 		return
 	}
-	for j, to := range e.members {
+	for j, to := range e.members[:e.size] {
 		if r.asked[j] {
 			continue
 		}
@@ -127,7 +128,7 @@ func (m quorumModel) stepRound(w quorumWorld, i int, step func(string, func(*quo
 func (m quorumModel) stepSuccession(w quorumWorld, step func(string, func(*quorumWorld))) {
 	old := w.epochs[0]
 	var bounds []base.Timestamp
-	for j, to := range old.members {
+	for j, to := range old.members[:old.size] {
 		if w.sealed[j] {
 			bounds = append(bounds, w.bounds[j])
 			continue
@@ -140,7 +141,7 @@ func (m quorumModel) stepSuccession(w quorumWorld, step func(string, func(*quoru
 			}
 		})
 	}
-	start, ok := nextStart(old.start, len(old.members), bounds)
+	start, ok := nextStart(old.start, sealsNeeded(old.number, old.size), bounds)
 	if !m.keeps("sealed majority") {
 		start, ok = nextStart(old.start, 1, bounds)
 	} else if !m.keeps("carry") {
@@ -149,7 +150,7 @@ func (m quorumModel) stepSuccession(w quorumWorld, step func(string, func(*quoru
 	for _, nodes := range [][3]base.NodeID{{0, 1, 2}, {3, 1, 2}} {
 		if ok {
 			step("an epoch begins", func(w *quorumWorld) {
-				w.epochs[1], w.sealed, w.bounds = modelEpoch{number: old.number + 1, start: start}, [3]bool{}, [3]base.Timestamp{}
+				w.epochs[1], w.sealed, w.bounds = modelEpoch{number: old.number + 1, size: 3, start: start}, [3]bool{}, [3]base.Timestamp{}
 				for j, node := range nodes {
 					w.epochs[1].members[j] = member{node, w.registers[node].process}
 				}
@@ -168,7 +169,13 @@ func (quorumModel) Broken(w quorumWorld) string {
 func TestTheQuorumInEveryOrder(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	modelcheck.All(quorumModel{}, newQuorumWorld()).ExpectSafe(t, "a round ends", "a member restarts", "an epoch begins", "a node learns of the epoch")
+	modelcheck.All(quorumModel{}, newQuorumWorld(3)).ExpectSafe(t, "a round ends", "a member restarts", "an epoch begins", "a node learns of the epoch")
+}
+
+func TestAQuorumOfTwoGrowsInEveryOrder(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	modelcheck.All(quorumModel{}, newQuorumWorld(2)).ExpectSafe(t, "a round ends", "a member restarts", "an epoch begins", "a node learns of the epoch")
 }
 
 func TestTheQuorumNeedsEachRule(t *testing.T) {
@@ -176,7 +183,7 @@ func TestTheQuorumNeedsEachRule(t *testing.T) {
 	for _, rule := range []string{"fresh round", "majority", "highest", "lowest", "restart", "seal", "sealed majority", "carry", "limit"} {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			modelcheck.All(quorumModel{rule}, newQuorumWorld()).ExpectBroken(t, staleTime)
+			modelcheck.All(quorumModel{rule}, newQuorumWorld(3)).ExpectBroken(t, staleTime)
 		})
 	}
 }

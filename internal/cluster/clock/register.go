@@ -38,12 +38,21 @@ func (r *register) seal(epoch, process uint64) base.Timestamp {
 	return r.value
 }
 
-// majorityOf returns how many of so many members a round, or a seal, needs.
+// majorityOf returns how many of so many members a round needs.
 func majorityOf(members int) int {
 	if fault.On("clock.no-majority") {
 		return 1
 	}
 	return members/2 + 1
+}
+
+// sealsNeeded returns how many members end an epoch: so many that each majority has one of them. Of two members that is
+// one, so the epoch outlasts the loss of the other. Nodes may differ on who is in the first epoch, which needs a majority.
+func sealsNeeded(epoch uint64, members int) int {
+	if epoch == firstEpoch {
+		return majorityOf(members)
+	}
+	return majorityOf(members - 1)
 }
 
 // A tally is what the members that have answered a round hold.
@@ -59,10 +68,9 @@ func (t *tally) add(value base.Timestamp) {
 	t.answers, t.high = t.answers+1, max(t.high, value)
 }
 
-// nextStart returns where the successor of an epoch starts, if enough of its members are sealed. Any majority of
+// nextStart returns where the successor of an epoch starts, if enough of its members are sealed. Any such set of
 // their bounds would do. It takes the lowest, since that of a restarted member is seconds ahead.
-func nextStart(start base.Timestamp, members int, bounds []base.Timestamp) (_ base.Timestamp, ok bool) {
-	needed := majorityOf(members)
+func nextStart(start base.Timestamp, needed int, bounds []base.Timestamp) (_ base.Timestamp, ok bool) {
 	if len(bounds) < needed {
 		return 0, false
 	}

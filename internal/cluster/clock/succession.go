@@ -18,7 +18,7 @@ import (
 	"ledgerline/internal/cluster/control"
 )
 
-// Any node may end an epoch: it seals a majority of the members, and writes the next epoch by compare-and-swap.
+// Any node may end an epoch: it seals a member of every majority, and writes the next epoch by compare-and-swap.
 // All rounds wait in between. So it first makes sure that etcd and enough members answer, and a member
 // that stays sealed finishes the change itself.
 const (
@@ -154,7 +154,7 @@ func (c *Clock) succeed(ctx context.Context, v *view, nodes []base.NodeID) error
 	for _, m := range old.members {
 		sealable += oneIf(processes[m.node] != 0 || c.fleet.Removed(m.node))
 	}
-	if present < majorityOf(len(nodes)) || sealable < majorityOf(len(old.members)) {
+	if present < majorityOf(len(nodes)) || sealable < sealsNeeded(old.number, len(old.members)) {
 		return errTooFewMembers
 	}
 	if next.start, err = c.seal(ctx, old); err != nil {
@@ -217,7 +217,7 @@ func (c *Clock) seal(ctx context.Context, e epoch) (base.Timestamp, error) {
 		}()
 	}
 	var bounds []base.Timestamp
-	removed := 0
+	needed, removed := sealsNeeded(e.number, len(e.members)), 0
 	for range e.members {
 		if a := <-answers; a.bound != nil {
 			bounds = append(bounds, a.bound.at)
@@ -225,7 +225,7 @@ func (c *Clock) seal(ctx context.Context, e epoch) (base.Timestamp, error) {
 			removed++
 		}
 		// The others' answers matter only if they can spare the cluster's time a step.
-		if start, ok := nextStart(e.start, len(e.members), bounds); ok && !c.isAhead(start) {
+		if start, ok := nextStart(e.start, needed, bounds); ok && !c.isAhead(start) {
 			return start, nil
 		}
 	}
@@ -236,7 +236,7 @@ func (c *Clock) seal(ctx context.Context, e epoch) (base.Timestamp, error) {
 		}
 		bounds = append(bounds, slices.Repeat([]base.Timestamp{limit}, removed)...)
 	}
-	if start, ok := nextStart(e.start, len(e.members), bounds); ok {
+	if start, ok := nextStart(e.start, needed, bounds); ok {
 		return start, nil
 	}
 	return 0, errTooFewMembers
