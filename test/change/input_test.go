@@ -206,13 +206,10 @@ func TestAChangeToSeveralObjectsDoesNotStopHalfWay(t *testing.T) {
 	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(0))
 }
 
-// The row's lock must last until the deadlock is found. Another node would take it from one that stalls for a second.
+// The row's lock must last until the deadlock is found. The switches keep it through a node's stall.
 func TestIfNotExistsDoesNotWaitForAJobThatWaitsForItsLocks(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}) // the job reaches its point on the shard without the locked row
-	n := c.Node(1)
-	f := &fixture{T: t, Cluster: c, owner: n, victim: n, admin: n.Connect()}
-	traffic.Load(f.admin, loadedRows)
+	// The job reaches its point on the shard without the locked row.
+	f := start(t, testcluster.Options{Shards: 2, Faults: []string{"replica.long-election-timeout", "shard.keep-locks"}})
 	block := f.victim.Connect()
 	block.Do("SET statement_timeout = '1min'")
 	block.Do("BEGIN")

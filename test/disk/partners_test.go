@@ -149,16 +149,18 @@ func TestTrapNoIndexIsReadUntilALossIsAnnounced(t *testing.T) {
 	loseACommitBehindNodeThree(t, c)
 	c.Node(4).AwaitServing()
 	conn := c.Node(4).Connect()
-	var bug error
-	for deadline := time.Now().Add(30 * time.Second); bug == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		rows, err := conn.TryRows("SELECT * FROM ledgerline.check_index('by_buyer')")
-		if testcluster.Code(err) == pgerr.IndexCorrupted {
-			break
-		} else if err == nil && !strings.HasSuffix(rows[0], "|0|0") {
-			bug = fmt.Errorf("an index that is in use differs from its table: %s", rows[0])
+	for began, verdicts := time.Now(), 0; verdicts == 0 || time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+		switch rows, err := conn.TryRows("SELECT * FROM ledgerline.check_index('by_buyer')"); {
+		case testcluster.Code(err) == pgerr.IndexCorrupted:
+			return
+		case err == nil && !strings.HasSuffix(rows[0], "|0|0"):
+			t.Fatalf("an index that is in use differs from its table: %s", rows[0])
+		case err == nil:
+			verdicts++
+		case time.Since(began) > testcluster.WaitTimeout:
+			t.Fatalf("the index was neither checked nor refused: %v", err)
 		}
 	}
-	must(t, bug)
 }
 
 // The trap: node 3 has missed the commit without a restart, and leads the shard that has lost it.

@@ -68,6 +68,7 @@
 //     narrow for its sequence, as 4942465 allowed.
 //   - feed.brief-logs: The shards' change logs outlast its change feeds by only 3 s.
 //   - relay.always: Jobs reach the nodes through relays, as they do beyond 16 nodes.
+//   - shard.keep-locks: Its shards take no locks from a transaction whose gateway is silent.
 //   - shard.small-validations: The check of a read from a dropped index takes four keys at a time, and queues only 16 KB of
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.

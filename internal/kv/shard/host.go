@@ -38,8 +38,6 @@ type Config struct {
 	IsChild func(base.ShardID) bool
 	// KeepBuilt, if not nil, stores a shard's receipt for the end of a build somewhere other than on its replicas' disks.
 	KeepBuilt func(context.Context, base.ShardID, replica.Receipt) error
-	// DependencyTimeout, if not 0, replaces the default time for which an attempt may wait for those that it is built on.
-	DependencyTimeout time.Duration
 }
 
 // A Host serves the shard replicas of one node.
@@ -52,7 +50,7 @@ type Host struct {
 	isChild   func(base.ShardID) bool
 	keepBuilt func(context.Context, base.ShardID, replica.Receipt) error
 
-	dependencyTimeout time.Duration
+	dependencyTimeout atomic.Int64 // a time.Duration
 	leasePeriod       time.Duration
 
 	machines     sync.Map // base.ShardID to *machine
@@ -83,10 +81,11 @@ func NewHost(cfg Config) (*Host, error) {
 		isChild: cfg.IsChild, keepBuilt: cfg.KeepBuilt, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
 		cachePool: rowcache.NewPool(cfg.CacheBytes, cfg.Store.LendMemory), loadBuffer: make(chan *loadBuffer, 1),
 		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
-		takeovers:  make(chan struct{}, 1), dependencyTimeout: cmp.Or(cfg.DependencyTimeout, maxWait/2),
+		takeovers:  make(chan struct{}, 1),
 	}
 	h.loadBuffer <- new(loadBuffer)
 	h.SetGCLimits(GCLimits{})
+	h.SetDependencyTimeout(0)
 	h.handleRequests()
 	return h, nil
 }
@@ -136,6 +135,11 @@ func (h *Host) Run(ctx context.Context) {
 
 // SetGCLimits tells the shards what they may collect and forget.
 func (h *Host) SetGCLimits(limits GCLimits) { h.latestLimits.Store(&limits) }
+
+// SetDependencyTimeout sets how long an attempt may wait for those that it is built on. 0 stands for the default.
+func (h *Host) SetDependencyTimeout(timeout time.Duration) {
+	h.dependencyTimeout.Store(int64(cmp.Or(timeout, maxWait/2)))
+}
 
 func (h *Host) limits() GCLimits { return *h.latestLimits.Load() }
 

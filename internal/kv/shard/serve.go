@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/shardapi"
@@ -43,7 +44,9 @@ func (h *Host) handleRequests() {
 	})
 	shardapi.WaitMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *shardapi.WaitRequest) (*shardapi.WaitReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*shardapi.WaitReply, error) {
-			if req.Break {
+			if req.Break && fault.On("shard.keep-locks") {
+				return new(shardapi.WaitReply), nil
+			} else if req.Break {
 				return new(shardapi.WaitReply), l.breakLocks(ctx, req.ID)
 			}
 			return &shardapi.WaitReply{Holder: l.locks.Blocker(req.ID, req.Interrupt)}, nil

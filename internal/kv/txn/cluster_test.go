@@ -123,7 +123,7 @@ func (c *cluster) settle() {
 func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
 	host := must(shard.NewHost(shard.Config{
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Pushdowns: adder{},
-		CacheBytes: 1 << 20, ScratchDir: c.t.TempDir(), DependencyTimeout: c.dependencyTimeout,
+		CacheBytes: 1 << 20, ScratchDir: c.t.TempDir(),
 		KeepBuilt: func(_ context.Context, id base.ShardID, receipt replica.Receipt) error {
 			if c.keepsBuilt.Load() {
 				c.Voters.KeepBuilt(id, receipt)
@@ -131,6 +131,7 @@ func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machi
 			return nil
 		},
 	}))
+	host.SetDependencyTimeout(c.dependencyTimeout)
 	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host, Witness: n.Witness})
 	c.mu.Lock()
 	defer c.mu.Unlock()

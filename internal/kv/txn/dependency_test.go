@@ -359,6 +359,9 @@ func TestANewLeaderFinishesAChain(t *testing.T) {
 			c := (&cluster{dependencyTimeout: timeout / 3}).start(t, replicatest.Options{Nodes: 5})
 			v := startChain(c, 5)
 			v.joinAll()
+			for node := range base.NodeID(5) {
+				c.db(node + 1).host.SetDependencyTimeout(0)
+			}
 			tc.before(v)
 			v.Stop(1)
 			tc.after(v)

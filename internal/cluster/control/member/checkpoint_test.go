@@ -61,8 +61,8 @@ func putKeys(t *testing.T, s *server, first, end, size int) {
 			request := putRequest(fmt.Sprintf("key%05d", i), size)
 			deadline := time.Now().Add(time.Minute)
 			reply, err := s.etcd.Put(t.Context(), request)
-			// etcd drops a proposal at an election, and gives up on one after a few seconds.
-			for err != nil && strings.Contains(err.Error(), "request timed out") && time.Now().Before(deadline) {
+			// etcd drops a proposal at an election, and gives up on one after a few seconds. A lone member has no election.
+			for err != nil && len(s.etcd.Cluster().Members()) > 1 && strings.Contains(err.Error(), "request timed out") && time.Now().Before(deadline) {
 				reply, err = s.etcd.Put(t.Context(), request)
 			}
 			must(reply, err)
