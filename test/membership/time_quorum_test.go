@@ -1,9 +1,13 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -35,4 +39,46 @@ func TestATimeQuorumOfTwoTakesInTheThirdNodeAfterALoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugTheTimeQuorumTakesInASecondNodeLate(t *testing.T) {
+	t.Parallel()
+	const late = "clock.keep-members"
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{late}})
+	founder := c.Node(1)
+	founder.Connect().Do("CREATE TABLE t (id int PRIMARY KEY)")
+	testcluster.Eventually(t, "a time quorum that is recorded", func() error {
+		if founder.Metric("ledgerline_clock_epoch") == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	second := c.Add(founder)
+	second.Start()
+	testcluster.Eventually(t, "the second node to listen", func() error {
+		conn, err := net.Dial("tcp", second.Address())
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	second.SetFault(late, true)
+	founder.Argv = append(founder.Argv, "--join", second.Address())
+	founder.Restart()
+	second.AwaitReady()
+	add(c, founder).SetFault(late, true)
+	for _, n := range c.Nodes {
+		testcluster.Eventually(t, "three voters", func() error { return knowsVoters(n, c.Nodes...) })
+	}
+	awaitCopies(t, c)
+	conn := second.Connect()
+	founder.Kill()
+	for _, n := range running(c) {
+		n.SetFault(late, false)
+	}
+	err := conn.Try("SELECT count(*) FROM t")
+	if err != nil && testcluster.Code(err) != pgerr.CannotConnectNow {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, err)
 }

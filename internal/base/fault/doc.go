@@ -29,6 +29,7 @@
 //   - clock.fast, clock.slow: Its raw clock gains or loses 100 ppm, so two nodes can be at the bound.
 //   - clock.stopped: Its raw clock stands still, and no other clock shows it, as on a frozen virtual machine.
 //   - clock.suspended: Its raw clock stands still, and its boot clock jumps ahead, as after a suspension.
+//   - clock.keep-members: As the timekeeper, it is late for ever in giving the time quorum other members.
 //   - clock.relays: It asks the time quorum through a relay, however small the cluster is.
 //   - clock.long-lead: It reads keys 30 ms ahead of a snapshot whose round is under way, as if that were very slow.
 //   - clock.stepped: Its wall clock steps forward by 50 ms.

@@ -88,6 +88,9 @@ func (c *Clock) reviewMembers(ctx context.Context) {
 			continue
 		}
 		v := c.view.Load()
+		if v.number != firstEpoch && fault.On("clock.keep-members") {
+			continue
+		}
 		registered, err := c.plane.Nodes(ctx)
 		if wanted := c.chooseMembers(registered, v.nodes()); err == nil && (v.number == firstEpoch || !slices.Equal(wanted, v.nodes())) {
 			fault.Reach("clock.following")
