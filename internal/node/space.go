@@ -14,15 +14,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/peerhttp"
 	"ledgerline/internal/kv/txn"
-	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/store"
 )
 
@@ -30,7 +27,8 @@ import (
 // So it asks other nodes which of its indexes their shards have removed, and deletes those ahead of its log.
 // Such a removal is committed. A replica applies it before it next becomes leader, and one that leads already
 // refuses to read the index, so no statement can miss the keys. The question goes over HTTP, because a node
-// that has no space to start has no transport.
+// that has no space to start has no transport. If all nodes are that full none answers, so a running node
+// notes what it has learnt, for its next start.
 
 const (
 	droppedPath = "/dropped"
@@ -41,11 +39,6 @@ const (
 	// discardTimeout is how long a running store may take to delete them, before it counts as waiting for space.
 	discardTimeout = 5 * time.Second
 	diskSpacePoll  = 100 * time.Millisecond
-
-	// spareFile holds the space that it takes to open the store and delete from it. Unlike the disk
-	// monitor's ballast, it outlasts a restart, and nothing else gets to use it.
-	spareFile  = "spare"
-	spareBytes = 4 << 20
 )
 
 // lacksRoomForReplicas stops moves while the store can still grow by a tenth. Rebuilding a lost zone would
@@ -77,9 +70,10 @@ func (n *node) awaitDiskSpace(ctx context.Context) error {
 		}
 	}
 	var asked time.Time
+	noted := n.notedDrops()
 	for n.disk.Exhausted() && async.Sleep(ctx, diskSpacePoll) {
 		if n.disk.Exhausted() && time.Since(asked) >= droppedInterval {
-			if err := n.freeSpaceBeforeStart(ctx); err != nil {
+			if err := n.freeSpaceBeforeStart(ctx, noted); err != nil {
 				slog.Debug("cannot delete dropped tables and indexes", "error", err)
 			}
 			asked = time.Now()
@@ -88,7 +82,7 @@ func (n *node) awaitDiskSpace(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (n *node) freeSpaceBeforeStart(ctx context.Context) error {
+func (n *node) freeSpaceBeforeStart(ctx context.Context, noted []store.Part) error {
 	dir := filepath.Join(n.Dir, storeDir)
 	if !exists(dir) || exists(filepath.Join(dir, condemnedFile)) {
 		return nil
@@ -97,7 +91,7 @@ func (n *node) freeSpaceBeforeStart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	dropped := n.askDropped(ctx, parts)
+	dropped := n.droppedAmong(ctx, parts, func(part store.Part) bool { return slices.Contains(noted, part) })
 	if len(dropped) == 0 {
 		return nil
 	}
@@ -115,35 +109,45 @@ func (n *node) freeSpaceWhileFull(ctx context.Context) {
 		if !n.hasSpare && !n.disk.Exhausted() {
 			n.takeSpare()
 		}
-		if !n.disk.Full() || !n.redundant() {
+		if !n.disk.Full() {
 			continue
 		}
 		parts, err := n.store.Parts()
 		if err != nil {
 			continue
 		}
-		dropped := n.askDropped(ctx, parts)
+		asking, cancel := context.WithTimeout(ctx, droppedTimeout)
+		dropped := n.droppedAmong(ctx, parts, func(part store.Part) bool {
+			removed, _ := n.shards.RemovedOn(asking, n.plane.Self(), part.Shard, part.Index) // or it is asked again
+			return removed
+		})
+		cancel()
 		if len(dropped) == 0 {
 			continue
 		}
-		stuck := time.AfterFunc(discardTimeout, func() {
-			if n.disk.Exhausted() && ctx.Err() == nil {
-				n.restart(errors.New("the store waits for space, and so cannot delete dropped tables and indexes"))
+		noted := n.noteDrops(dropped) == nil
+		stopWatching := async.Spawn(func(discarding context.Context) {
+			for noted && async.Sleep(discarding, discardTimeout) && ctx.Err() == nil {
+				// A node that could not start again is of more use as it is.
+				if n.disk.Exhausted() && n.disk.CouldStartWith(n.sizeOf(dropped)) {
+					n.restart(errors.New("the store waits for space, and so cannot delete dropped tables and indexes"))
+					return
+				}
 			}
 		})
 		if err := discard(ctx, n.shards.DiscardRemoved, dropped); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot delete dropped tables and indexes", "error", err)
 		}
-		stuck.Stop()
+		stopWatching()
 	}
 }
 
-// takeSpare must first run before the replicas do. Catching up can fill the disk again within a second.
-func (n *node) takeSpare() {
-	file, err := disk.FS.Create(filepath.Join(n.Dir, spareFile), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		n.hasSpare = !disk.IsFull(errors.Join(file.Preallocate(0, spareBytes), file.Close())) // some file systems cannot preallocate
+func (n *node) sizeOf(parts []store.Part) (bytes uint64) {
+	for _, part := range parts {
+		size, _ := n.store.EstimateDiskUsage(store.IndexSpan(part.Shard, part.Index)) // or it counts for nothing
+		bytes += size
 	}
+	return bytes
 }
 
 func discard(ctx context.Context, deletePart func(context.Context, base.ShardID, base.IndexID) error, parts []store.Part) (err error) {
@@ -154,9 +158,21 @@ func discard(ctx context.Context, deletePart func(context.Context, base.ShardID,
 	return err
 }
 
+// droppedAmong returns those of some parts that this node or the others know to be dropped.
+func (n *node) droppedAmong(ctx context.Context, parts []store.Part, isKnown func(store.Part) bool) []store.Part {
+	var known, others []store.Part
+	for _, part := range parts[:min(len(parts), maxPartsAsked)] {
+		if isKnown(part) {
+			known = append(known, part)
+		} else {
+			others = append(others, part)
+		}
+	}
+	return append(known, n.askDropped(ctx, others)...)
+}
+
 // askDropped returns those of some parts that every node that answers knows to be dropped.
 func (n *node) askDropped(ctx context.Context, parts []store.Part) []store.Part {
-	parts = parts[:min(len(parts), maxPartsAsked)]
 	query := url.Values{"cluster": {fmt.Sprint(control.ClusterOf(n.Dir))}, "node": {fmt.Sprint(control.NodeOf(n.Dir))}}
 	for _, part := range parts {
 		query.Add("part", fmt.Sprintf("%d.%d", part.Shard, part.Index))

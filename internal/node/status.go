@@ -39,6 +39,8 @@ type selfReport struct {
 	// The silent nodes that its member of etcd, and its replicas, must hear from after a restart.
 	EtcdAwaits    []string `json:"etcd_awaits,omitempty"`
 	ReplicasAwait []string `json:"replicas_await,omitempty"`
+	// LacksWrites is the shards without a leader of which it lacks acknowledged writes.
+	LacksWrites []base.ShardID `json:"lacks_writes,omitempty"`
 	// TimeAwaits is the members of the time quorum, if too few of them answer.
 	TimeAwaits []string `json:"time_awaits,omitempty"`
 	// TimeMembers is the members in any case.
@@ -86,6 +88,7 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 		_, broken := n.replicas.Condition()
 		report.Serving, report.BrokenReplicas = n.leases.Check() == nil, len(broken)
 		report.ReplicasAwait = n.addressesOf(r.Context(), slices.Sorted(maps.Keys(n.replicas.Awaited())))
+		report.LacksWrites = n.replicas.LackingWrites()
 		report.TimeMembers, report.DiskHangs = n.clock.Members(), n.replicas.DiskHangs()
 		if report.Serving {
 			report.countInvalidIndexes(n.leases.Latest())

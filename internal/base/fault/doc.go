@@ -174,6 +174,7 @@
 //   - shard.before-prepare: A call has arrived.
 //   - shard.after-prepare: A call's prepare results are committed, and not yet sent.
 //   - shard.shared: A replica applies a commit that it shares with other shards.
+//   - store.discarding: The store is about to delete a shard's part of a dropped index.
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.

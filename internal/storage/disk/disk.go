@@ -33,9 +33,9 @@ const WritebackBytes = 128 << 10
 // full, or have it lose unsynced writes.
 var FS = func() vfs.FS {
 	if fault.Enabled {
-		return faultyFS{vfs.Default}
+		return faultyFS{inodeFS{vfs.Default}}
 	}
-	return vfs.Default
+	return inodeFS{vfs.Default}
 }()
 
 // JobFS is FS for the files of an index build. It counts as full once nothing is Spare, so that

@@ -84,7 +84,10 @@ func hasSpaceAgain(usage vfs.DiskUsage) bool {
 }
 
 // Exhausted reports whether too little is free even to start a node.
-func (w *Monitor) Exhausted() bool { return w.free.Load() < startBytes }
+func (w *Monitor) Exhausted() bool { return !w.CouldStartWith(0) }
+
+// CouldStartWith reports whether a node could start if so many more bytes were free.
+func (w *Monitor) CouldStartWith(bytes uint64) bool { return w.free.Load()+bytes >= startBytes }
 
 // Run keeps watching until ctx ends.
 func (w *Monitor) Run(ctx context.Context) {

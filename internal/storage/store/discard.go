@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/storage/disk"
@@ -78,6 +79,7 @@ func (s *Store) Discard(ctx context.Context, shard base.ShardID, index base.Inde
 	if empty, err := s.IsEmpty(lo, hi); err != nil || empty {
 		return err
 	}
+	fault.Reach("store.discarding")
 	levels, err := s.SSTables(pebble.WithKeyRangeFilter(lo, hi), pebble.WithApproximateSpanBytes())
 	if err != nil {
 		return err
