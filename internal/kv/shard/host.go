@@ -38,6 +38,8 @@ type Config struct {
 	IsChild func(base.ShardID) bool
 	// KeepBuilt, if not nil, stores a shard's receipt for the end of a build somewhere other than on its replicas' disks.
 	KeepBuilt func(context.Context, base.ShardID, replica.Receipt) error
+	// AdmitsDeletion, if not nil, reports whether a full disk can still take a deletion of so many bytes.
+	AdmitsDeletion func(bytes uint64) bool
 }
 
 // A Host serves the shard replicas of one node.
@@ -49,6 +51,8 @@ type Host struct {
 	elsewhere func(base.ShardID) base.NodeID
 	isChild   func(base.ShardID) bool
 	keepBuilt func(context.Context, base.ShardID, replica.Receipt) error
+
+	admitsDeletion func(bytes uint64) bool
 
 	dependencyTimeout atomic.Int64 // a time.Duration
 	leasePeriod       time.Duration
@@ -78,7 +82,7 @@ func NewHost(cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, pushdowns: cfg.Pushdowns, elsewhere: cfg.Elsewhere,
-		isChild: cfg.IsChild, keepBuilt: cfg.KeepBuilt, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
+		isChild: cfg.IsChild, keepBuilt: cfg.KeepBuilt, admitsDeletion: cfg.AdmitsDeletion, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
 		cachePool: rowcache.NewPool(cfg.CacheBytes, cfg.Store.LendMemory), loadBuffer: make(chan *loadBuffer, 1),
 		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
 		takeovers:  make(chan struct{}, 1),
