@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	cataloghistory "ledgerline/internal/schema/history"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
@@ -38,7 +40,7 @@ func (b *txnBlock) readPast(ctx context.Context, at base.Timestamp) error {
 	if !b.user.Role(statement.Schema()).Superuser {
 		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may use ledgerline.past_definitions")
 	}
-	present, err := b.engine.Leases.Newest(ctx)
+	present, err := b.engine.settledCatalog(ctx)
 	if err != nil {
 		return err
 	}
@@ -52,6 +54,22 @@ func (b *txnBlock) readPast(ctx context.Context, at base.Timestamp) error {
 	}
 	b.txn.ReadPast(past.WithoutHeirs())
 	return nil
+}
+
+// settledCatalog returns a version that has the DDL of every transaction which has committed, unless the former definitions are safe
+// with its rows. The catalog's history tells of a transaction only from its install on.
+func (e *Engine) settledCatalog(ctx context.Context) (*catalog.Schema, error) {
+	present, err := e.Leases.Newest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for jobs := present.OfflineReservers(); err == nil && slices.ContainsFunc(jobs, present.HasReservation); {
+		fault.Reach("sql.past-awaits-ddl")
+		if err = e.Leases.AwaitVersion(ctx, present.Version+1); err == nil {
+			present, err = e.Leases.Newest(ctx)
+		}
+	}
+	return present, err
 }
 
 // CopyAsOf makes a new table with the columns and rows that another had at a time, and returns the number of rows.

@@ -1,11 +1,13 @@
 package table
 
 import (
-	"slices"
+	"maps"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/writeset"
 )
 
 // A commit stores what its transaction has written to a table before it truncated or dropped that, since a consumer
@@ -22,7 +24,7 @@ func (t *Txn) MarkDiscardedRows() {
 		}
 		schema := t.ddl.schema
 		shared := schema.Published().TableByID(buffered.ID)
-		if shared == nil || shared.Unlogged || shared.Primary().ID != buffered.Primary.ID || !slices.EqualFunc(shared.Columns, buffered.Columns, holdsTheSame) {
+		if shared == nil || shared.Unlogged || shared.Primary().ID != buffered.Primary.ID {
 			continue
 		}
 		if schema.Truncates(shared.ID) || schema.TableByID(shared.ID) == nil && schema.Discards(shared.ID) {
@@ -33,7 +35,36 @@ func (t *Txn) MarkDiscardedRows() {
 	}
 }
 
-func holdsTheSame(a, b catalog.Column) bool { return a.Dropped == b.Dropped && a.Type.Same(b.Type) }
+// lastWrittenUnder returns, by primary index, the definition that each table had at its last write, if the transaction had DDL by then.
+func (t *Txn) lastWrittenUnder() map[base.IndexID]*catalog.Table {
+	if t.ddl.writes >= t.buffer.Len() {
+		return t.ddl.writtenUnder
+	}
+	tables := map[base.IndexID]*catalog.Table{}
+	maps.Copy(tables, t.ddl.writtenUnder)
+	var last *writeset.Table
+	for position := t.ddl.writes; position < t.buffer.Len(); position++ {
+		if written := t.buffer.At(position).Table; written != last {
+			last = written
+			tables[last.Primary.ID], _ = t.ddl.schema.IndexByID(last.Primary.ID)
+		}
+	}
+	return tables
+}
+
+// withInterims gives the changes the definitions that the discarded rows are to be read with.
+func (t *Txn) withInterims(changes []catalog.Change) []catalog.Change {
+	for i, c := range changes {
+		if c.Needs&catalog.Discarded == 0 {
+			continue
+		}
+		shared := t.ddl.schema.Published().TableByID(c.ID)
+		if written := t.ddl.writtenUnder[shared.Primary().ID]; written != nil {
+			changes[i].Interim = shared.WithColumnsOf(written)
+		}
+	}
+	return changes
+}
 
 // addDiscardedRows comes before addReplacedChecks, since each row takes the place of its check.
 func (d *derivation) addDiscardedRows() error {

@@ -259,3 +259,16 @@ func TestKnownBugAnIncrementFollowsAPlainBackupOfACopy(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+func TestADroppedSequenceIsKeptByAnIncrementThatEndsWithinACommit(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t AS SELECT 0 AS n; CREATE SEQUENCE s")
+	conn.Do("UPDATE t SET n = (SELECT max(nextval('s')) FROM generate_series(1, 5))")
+	chain.At = conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do("BEGIN; UPDATE t SET n = 0; TRUNCATE t; CREATE TABLE ends_the_increment AS SELECT 1; COMMIT")
+	conn.Do("DROP SEQUENCE s")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t, ends_the_increment")
+	restoreWhole(t, chain)
+	expect(t, conn, "SELECT n, nextval('s') > n FROM t", "5|t")
+}

@@ -154,13 +154,34 @@ func TestWritesArriveWhoseTransactionThenTakesTheirTableAway(t *testing.T) {
 	}
 }
 
-func TestKnownBugAWriteBetweenAnAlterAndATruncateDoesNotArrive(t *testing.T) {
+func TestWritesBetweenAnAlterAndATruncateArriveWithTheirColumns(t *testing.T) {
 	t.Parallel()
 	n, conn := startOne(t)
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
+	c := subscribe(t, conn, "p", "FOR ALL TABLES WITH (publish = 'insert, update, delete')")
+	c.start(n)
+	for block, want := range map[string]string{
+		"ALTER TABLE t ADD w int DEFAULT 7; UPDATE t SET v = 1; INSERT INTO t VALUES (2, 2, 2); TRUNCATE t":                         "update t 1|1|7, insert t 2|2|2",
+		"INSERT INTO t VALUES (2, 2); ALTER TABLE t ADD w int; INSERT INTO t VALUES (3, 3, 3); DROP TABLE t":                        "insert t 2|2|NULL, insert t 3|3|3",
+		"ALTER TABLE t DROP v; UPDATE t SET id = 2; TRUNCATE t; INSERT INTO t VALUES (3)":                                           "delete t 1, insert t 2, insert t 3",
+		"UPDATE t SET v = 1; ALTER TABLE t DROP v; SAVEPOINT s; DELETE FROM t; COMMENT ON TABLE t IS ''; ROLLBACK TO s; TRUNCATE t": "update t 1|1",
+		"CREATE TYPE e AS ENUM ('x'); ALTER TABLE t ADD w e; UPDATE t SET w = 'x'; DROP TABLE t; DROP TYPE e":                       "update t 1|0|x",
+	} {
+		conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int UNIQUE)")
+		conn.Do("INSERT INTO t VALUES (1, 0)")
+		c.expect(conn, "insert t 1|0")
+		conn.Do("BEGIN; " + block + "; COMMIT")
+		c.expect(conn, want)
+		conn.Do("DROP TABLE IF EXISTS t")
+	}
+}
+
+func TestKnownBugAWriteBetweenARewriteAndATruncateDoesNotArrive(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
 	c := subscribe(t, conn, "p", "FOR TABLE t WITH (publish = 'insert')")
 	c.start(n)
-	conn.Do("BEGIN; ALTER TABLE t ADD v int; INSERT INTO t VALUES (1, 1); TRUNCATE t; COMMIT")
+	conn.Do("BEGIN; ALTER TABLE t ALTER v TYPE text; INSERT INTO t VALUES (1, 'x'); TRUNCATE t; COMMIT")
 	bug := errors.New("nothing has arrived")
 	c.catchUp(conn, func([]change) { bug = nil })
 	knownbug.Expect(t, bug)

@@ -162,3 +162,23 @@ func TestNoPastSnapshotHasTheMiddleOfABlockThatTruncates(t *testing.T) {
 		conn.Do("ROLLBACK")
 	}
 }
+
+func TestAPastSnapshotThatIsTakenDuringACommitHasNoMiddleOfIt(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h", "--lease", "5m"}}).Node(1)
+	conn, committed := n.Connect(), n.Point("change.committed")
+	conn.Do("CREATE TABLE t AS SELECT 1 AS n")
+	committed.HoldNext()
+	block := n.Connect().Go("BEGIN; UPDATE t SET n = 2; TRUNCATE t; COMMIT")
+	committed.AwaitHeld()
+	awaits := n.Point("sql.past-awaits-ddl")
+	read := conn.Go(asOf(conn.Int("SELECT ledgerline.snapshot()")) + "TABLE t")
+	awaits.AwaitHits(1)
+	committed.Release()
+	if err := <-block; err != nil {
+		t.Fatal(err)
+	}
+	if err := <-read; !strings.Contains(fmt.Sprint(err), "was committing at that moment") {
+		t.Errorf("the reader got %v", err)
+	}
+}

@@ -23,12 +23,13 @@ func (p *publisher) noteReservation(j *job, now base.Timestamp) {
 }
 
 // pendingRecords returns, for the objects that some jobs have yet to install, what only those jobs know of their records.
+// The Object is the change's Interim.
 func pendingRecords(batch []*proposal) map[catalog.TableID]history.Record {
 	pending := map[catalog.TableID]history.Record{}
 	for _, m := range batch {
 		for _, c := range m.job.Changes {
 			if m.job.Phase == installing { // another job may be waiting for the same object
-				pending[c.ID] = history.Record{ReservedAt: m.job.ReservedAt, Needs: c.Needs}
+				pending[c.ID] = history.Record{ReservedAt: m.job.ReservedAt, Needs: c.Needs, Object: c.Interim}
 			}
 		}
 	}
@@ -40,7 +41,12 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	var records []history.Record
 	for _, old := range edit.Outdated(p.schema) {
 		r := pending[old.ID]
-		r.At, r.Object, r.Checks = now, old, p.schema.ObjectByID(old.ID).ChecksDigest()
+		r.At, r.Checks = now, p.schema.ObjectByID(old.ID).ChecksDigest()
+		if r.Object == nil {
+			r.Object = old
+		} else { // which holds from the reservation to the install
+			records = append(records, history.Record{At: r.ReservedAt, Object: old, Checks: r.Checks, ReservedAt: r.ReservedAt})
+		}
 		if r.ReservedAt != 0 && p.schema.CanPrecede(edit.Schema().ObjectByID(old.ID)) {
 			r.At = r.ReservedAt
 		}

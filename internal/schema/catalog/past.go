@@ -87,6 +87,21 @@ func (t *Table) forReading(withUniqueIndexes bool) *Table {
 	return &bare
 }
 
+// WithColumnsOf returns t, for reading only, with the columns of a later definition of the same stored rows. That is nil if they are its own.
+// No new column counts as Filled, since no row outlasts that definition.
+func (t *Table) WithColumnsOf(later *Table) *Table {
+	interim, columns := t.forReading(true), later.forReading(false).Columns
+	if sameDefinition(&Table{Columns: interim.Columns}, &Table{Columns: columns}) {
+		return nil
+	}
+	for slot := len(t.Columns); slot < len(columns); slot++ {
+		columns[slot].Filled = false
+	}
+	interim.Columns = columns
+	interim.Indexes = slices.DeleteFunc(interim.Indexes, func(ix *Index) bool { return ix != t.Primary() && !ix.FitsColumnsOf(later) })
+	return interim
+}
+
 // CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes the same stored rows,
 // and does not take them out of the change feed.
 func (s *Schema) CanPrecede(next *Table) bool {

@@ -181,11 +181,22 @@ func (m *manifest) undoingSetbacks(definitions []definition, after int64) []defi
 	return definitions
 }
 
+// wholeMoment returns the last timestamp up to a manifest's snapshot that is within none of its PartialCommits, where the cluster may refuse to be read.
+func (m *manifest) wholeMoment() int64 {
+	for at := m.Snapshot; ; {
+		i := slices.IndexFunc(m.PartialCommits, func(period [2]int64) bool { return period[0] < at && at <= period[1] })
+		if i < 0 {
+			return at
+		}
+		at = m.PartialCommits[i][0]
+	}
+}
+
 // definitionsAsOf is for the counters of sequences that have been dropped since a manifest's snapshot. If it fails, it returns the manifest's own.
 func (c *cluster) definitionsAsOf(ctx context.Context, m *manifest) (past []definition) {
 	err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
-			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.Snapshot))
+			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.wholeMoment()))
 			if err == nil {
 				past, err = collect[definition](ctx, conn, fmt.Sprintf(listDefinitions, "''"))
 			}
