@@ -2,12 +2,13 @@ package backup
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -229,7 +230,7 @@ func TestAnIncrementDoesNotFollowThatOfACopy(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnIncrementFollowsAPlainBackupOfACopy(t *testing.T) {
+func TestAnIncrementDoesNotFollowAPlainBackupOfACopy(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}})
 	node, chain := c.Node(1), options(c, t.TempDir())
@@ -238,26 +239,27 @@ func TestKnownBugAnIncrementFollowsAPlainBackupOfACopy(t *testing.T) {
 	original := node.CopyDisk()
 	node.Restart()
 	node.Connect().Do("INSERT INTO t VALUES ('copy')")
-	plain := must(backup.Backup(t.Context(), chain))
+	must(backup.Backup(t.Context(), chain))
+	unfinished := options(c, t.TempDir())
+	must(backup.Backup(t.Context(), unfinished))
+	must(0, os.Rename(filepath.Join(unfinished.Dir, "manifest.json"), filepath.Join(unfinished.Dir, "plan.json")))
+	copied := node.Connect().Int("SELECT ledgerline.snapshot()")
 	node.Stop()
 	node.RestoreDisk(original)
 	node.Restart()
 	conn := node.Connect()
 	testcluster.Eventually(t, "the original's time to pass the copy's", func() error {
-		if now := conn.Int("SELECT ledgerline.snapshot()"); now <= plain.Snapshot {
+		if now := conn.Int("SELECT ledgerline.snapshot()"); now <= copied {
 			return fmt.Errorf("it is %d", now)
 		}
 		return nil
 	})
+	refused(t, "has no record")(backup.Backup(t.Context(), unfinished))
 	chain.Incremental = true
 	must(backup.Backup(t.Context(), chain))
 	conn.Do("DROP TABLE t")
 	restoreWhole(t, chain)
-	var bug error
-	if rows := conn.Rows("TABLE t"); len(rows) > 0 {
-		bug = fmt.Errorf("the restore has %q", rows)
-	}
-	knownbug.Expect(t, bug)
+	expect(t, conn, "SELECT count(*) FROM t", "0")
 }
 
 func TestADroppedSequenceIsKeptByAnIncrementThatEndsWithinACommit(t *testing.T) {
@@ -271,4 +273,39 @@ func TestADroppedSequenceIsKeptByAnIncrementThatEndsWithinACommit(t *testing.T) 
 	conn.Do("DROP TABLE t, ends_the_increment")
 	restoreWhole(t, chain)
 	expect(t, conn, "SELECT n, nextval('s') > n FROM t", "5|t")
+}
+
+func TestTheLossOfTheLastManifestIsNoticed(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t (n int)")
+	remove := func(name string) { must(0, os.Remove(filepath.Join(chain.Dir, name))) }
+	first := must(backup.Verify(t.Context(), chain.Dir))
+	conn.Do("INSERT INTO t VALUES (1)")
+	must(backup.Backup(t.Context(), chain))
+	remove("000001.manifest.json")
+	refused(t, "000001.manifest.json is missing")(backup.Verify(t.Context(), chain.Dir))
+	refused(t, "000001.manifest.json is missing")(backup.Restore(t.Context(), chain))
+
+	must(backup.Backup(t.Context(), chain)) // a full one takes its place
+	must(backup.Verify(t.Context(), chain.Dir))
+	remove("000001.manifest.json")
+	refused(t, fmt.Sprint("--at ", first.Snapshot))(backup.Verify(t.Context(), chain.Dir))
+	conn.Do("DROP TABLE t")
+	chain.At = fmt.Sprint(first.Snapshot)
+	restoreWhole(t, chain)
+
+	remove("000001.finished") // as after an interruption
+	must(backup.Verify(t.Context(), chain.Dir))
+}
+
+func TestARoleThatExistsGetsTheRightsOfTheBackup(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, `CREATE ROLE "A b"; CREATE ROLE maker CREATEDB; CREATE ROLE staff; CREATE ROLE "All"; GRANT staff TO maker; GRANT "All" TO staff`)
+	const rights = `SELECT string_agg(format('%s %s %s', m.rolname, m.rolcreatedb, g.rolname), ', ' ORDER BY m.rolname, g.rolname)
+		FROM pg_roles m LEFT JOIN pg_auth_members a ON a.member = m.oid LEFT JOIN pg_roles g ON g.oid = a.roleid WHERE m.rolname <> 'local'`
+	want := conn.Text(rights)
+	conn.Do(`ALTER ROLE "A b" CREATEDB; ALTER ROLE maker NOCREATEDB; REVOKE staff FROM maker; GRANT maker TO staff; GRANT "All" TO "A b"; CREATE ROLE local CREATEDB; GRANT staff TO local`)
+	restoreWhole(t, chain)
+	expect(t, conn, rights, want)
+	expect(t, conn, "SELECT rolcreatedb, pg_has_role('local', 'staff', 'member') FROM pg_roles WHERE rolname = 'local'", "t|t")
 }

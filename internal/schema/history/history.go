@@ -47,6 +47,8 @@ type Record struct {
 	LostKeys bool `json:",omitzero"`
 	// Setback is set in place of all that in the record of a setval (setback.go).
 	Setback *Setback `json:",omitempty"`
+	// Backup marks a record that says only that a backup has its snapshot at that time (backup.go).
+	Backup bool `json:",omitzero"`
 }
 
 func keysFrom(at base.Timestamp) string { return fmt.Sprintf("%s%020d/", prefix, at) }
@@ -247,7 +249,7 @@ func ShapesAt(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at
 	return shapes, err
 }
 
-func (r Record) isDefinition() bool { return r.Setback == nil && !r.LostKeys }
+func (r Record) isDefinition() bool { return r.Setback == nil && !r.LostKeys && !r.Backup }
 
 // scan shows visit the records of definitions from a time on, oldest first.
 func scan(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {

@@ -48,6 +48,16 @@ func (c Cluster) feedFunctions() []*expr.Func {
 		volatileFunction("ledgerline.hold_changes", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return datum.NewBool(true), c.Feed.Hold(env.Context, args.At(0).Text(), catalog.MainDatabase, base.Timestamp(args.At(1).Int()))
 		}, datum.Text, datum.Int8),
+		volatileFunction("ledgerline.mark_backup", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			if c.Plane.Version() < wire.V6 {
+				return datum.NewBool(false), nil
+			}
+			return datum.NewBool(true), history.MarkBackup(env.Context, c.Plane, base.Timestamp(args.At(0).Int()))
+		}, datum.Int8),
+		volatileFunction("ledgerline.has_backup", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			has, err := history.HasBackup(env.Context, c.Plane, base.Timestamp(args.At(0).Int()))
+			return datum.NewBool(has), err
+		}, datum.Int8),
 		volatileFunction("ledgerline.unaltered_through", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			present, err := c.Leases.Newest(env.Context)
 			if err != nil {

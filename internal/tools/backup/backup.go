@@ -107,7 +107,7 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, copied func(*
 	} else if earlier.Cluster != c.id {
 		err = fmt.Errorf("%s holds an unfinished backup of another cluster", c.Dir)
 	} else {
-		err = b.retain(ctx, b.ResumeFor)
+		err = b.resume(ctx)
 	}
 	if err == nil {
 		err = b.copyParts(ctx)
@@ -131,11 +131,28 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, copied func(*
 	return b.manifest, nil
 }
 
+// resume fails unless the cluster still has the snapshot of an earlier run.
+func (b *backup) resume(ctx context.Context) error {
+	if err := b.retain(ctx, b.ResumeFor); err != nil || !b.Marked {
+		return err
+	}
+	var own bool
+	if err := b.scan(ctx, fmt.Sprintf("SELECT ledgerline.has_backup(%d)", b.Snapshot), &own); err != nil || own {
+		return err
+	}
+	b.release(ctx)
+	return fmt.Errorf("%s holds an unfinished backup of which this cluster has no record, as if it were of a copy; remove %s and begin again", b.Dir, b.files.Path("*"))
+}
+
 // readPlan returns the plan of the backup that was begun in a place, or nil if that is empty.
 func readPlan(ctx context.Context, files place.Place) (*manifest, error) {
-	switch names, err := files.List(ctx); {
-	case err != nil || len(names) == 0, slices.Equal(names, []string{changesFile}): // of an increment that was not finished
+	names, err := files.List(ctx)
+	slices.Sort(names)
+	switch {
+	case err != nil || len(names) == 0:
 		return nil, err
+	case slices.Equal(names, []string{changesFile}), slices.Equal(names, []string{changesFile, finishedFile}): // of an increment without a manifest
+		return nil, nil
 	case slices.Contains(names, planFile):
 		return readManifest(ctx, files, planFile)
 	default:
@@ -161,6 +178,10 @@ func (b *backup) plan(ctx context.Context) error {
 		err = b.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return b.takeSnapshot(ctx, conn, m, b.ResumeFor) })
 	}
 	if err != nil {
+		return err
+	}
+	err = b.scan(ctx, fmt.Sprintf("SELECT ledgerline.mark_backup(%d)", m.Snapshot), &m.Marked)
+	if err != nil && !inClass(err, badName) && !hasCode(err, pgerr.FeatureNotSupported) { // as from a node that is yet to be upgraded
 		return err
 	}
 	tables := slices.DeleteFunc(slices.Clone(m.Definitions), func(d definition) bool { return d.Kind != "table" })

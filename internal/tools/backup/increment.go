@@ -41,7 +41,7 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 	if _, unplanned := place.Read(ctx, next, planFile); len(links) > 0 && unplanned != nil {
 		increment, whole, err := c.takeIncrement(ctx, links, next)
 		if increment != nil {
-			links = append(links, link{increment, next})
+			links, err = append(links, link{increment, next}), cmp.Or(err, markFinished(ctx, next))
 		}
 		switch {
 		case hasCode(err, pgerr.SnapshotTooOld), hasCode(err, pgerr.NotInPrerequisiteState):
@@ -49,7 +49,7 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		case errors.Is(err, errLostWrites):
 			fmt.Fprintln(c.Progress, "The last backup may have writes that the cluster has lost, so this one is full.")
 		case errors.Is(err, errOtherHistory):
-			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be of a copy of it, so this one is full.")
+			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be too old or of a copy of it, so this one is full.")
 		case err != nil || whole:
 			return links, err
 		default:
@@ -61,7 +61,14 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		m.Held = true
 		return c.holdChanges(ctx, append(links, link{manifest: m}))
 	})
+	if err == nil && len(links) > 0 {
+		err = markFinished(ctx, next)
+	}
 	return append(links, link{full, next}), err
+}
+
+func markFinished(ctx context.Context, files place.Place) error {
+	return files.Write(ctx, finishedFile, place.Bytes(nil))
 }
 
 func (c chain) slot() string { return fmt.Sprint("ledgerline_backup_", c[0].Snapshot) }
@@ -82,10 +89,11 @@ func awaitingSlot(err error) error {
 // takeIncrement stores the changes since a chain's end. whole says that they reach the present.
 func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
 	last := links[len(links)-1]
-	// A copy of a lone node has the cluster's id too, but each run moves only one slot. A plain backup makes none.
+	// A copy of a lone node has the cluster's id too, but each run moves only one slot. A plain backup leaves only a record.
 	var own bool
-	const isAt = "SELECT coalesce((SELECT confirmed_flush_lsn::text = '%s' FROM pg_catalog.pg_replication_slots WHERE slot_name = '%s'), %t)"
-	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1 && !last.Held), &own); err != nil || !own {
+	const isAt = `SELECT coalesce((SELECT confirmed_flush_lsn::text = '%s' FROM pg_catalog.pg_replication_slots WHERE slot_name = '%s'),
+		%t AND ledgerline.has_backup(%d))`
+	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1 && !last.Held, last.Snapshot), &own); err != nil || !own {
 		return nil, false, cmp.Or(err, errOtherHistory)
 	}
 	if err := c.holdChanges(ctx, links); err != nil {

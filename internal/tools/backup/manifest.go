@@ -13,6 +13,7 @@
 //     as long as the backup runs, and for a while after it has been interrupted.
 //   - manifest.json is written last, after all that it lists is durable. Until then the directory has
 //     plan.json, and progress.jsonl with a line for each file that is done.
+//   - A later link has an empty file "finished" after that, which tells the loss of its manifest from an interruption.
 //   - A restore writes nothing until it has checked every file.
 //   - A restore commits each batch of rows once, however often it has to send it (load.go).
 //   - Nothing that the cluster refuses stops a restore. It does the rest, and names that in its error (omissions.go).
@@ -33,6 +34,7 @@ const (
 	manifestFile = "manifest.json"
 	planFile     = "plan.json"
 	progressFile = "progress.jsonl"
+	finishedFile = "finished"
 
 	// format is the version of a backup's layout.
 	format = 1
@@ -57,6 +59,8 @@ type manifest struct {
 	Losses int64 `json:",omitempty"`
 	// Held says that a full backup has left a slot at its snapshot, as every increment does.
 	Held bool `json:",omitempty"`
+	// Marked says that a full backup has left a record of its snapshot, which tells the cluster from a copy of it.
+	Marked bool `json:",omitempty"`
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
 	// Setbacks are those of sequences since the link before, the oldest first.

@@ -49,6 +49,9 @@ type batchID struct{ Part, Batch int }
 func Restore(ctx context.Context, options Options) (Summary, error) {
 	var through int64
 	links, err := openChain(ctx, options.Dir)
+	if err == nil && options.At == "" {
+		err = links.checkEnd(ctx)
+	}
 	if err == nil {
 		links, through, err = links.upTo(options.At)
 	}
@@ -85,6 +88,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		r.loadFull,
 		r.rollForward,
 		r.addPostponed,
+		func(ctx context.Context) error { return r.alignExistingRoles(ctx, afterRows) },
 		func(ctx context.Context) error { return r.define(ctx, afterRows) },
 		r.defineAgain,
 		r.readNotes,

@@ -3,9 +3,12 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,6 +23,9 @@ const minChecksAtOnce = 8
 // Verify reads a whole backup, and returns an error if it is unfinished or damaged.
 func Verify(ctx context.Context, from string) (Summary, error) {
 	links, err := openChain(ctx, from)
+	if err == nil {
+		err = links.checkEnd(ctx)
+	}
 	if err == nil {
 		err = links.check(ctx)
 	}
@@ -43,6 +49,20 @@ func openChain(ctx context.Context, from string) (chain, error) {
 		return nil, fmt.Errorf("the backup in %s is unfinished: run the backup again to finish it", files)
 	}
 	return nil, fmt.Errorf("there is no backup in %s: it has no %s", files, manifestFile)
+}
+
+// checkEnd fails if a later link has been finished, and has lost its manifest.
+func (c chain) checkEnd(ctx context.Context) error {
+	next := filesOfLink(c[0].files, len(c))
+	names, err := next.List(ctx)
+	if err != nil || !slices.Contains(names, finishedFile) {
+		return err
+	}
+	if _, err := place.Read(ctx, next, manifestFile); !errors.Is(err, fs.ErrNotExist) {
+		return err // it has been finished just now
+	}
+	return fmt.Errorf("the backup is damaged: %s is missing, so its latest changes are lost; restore --at %d gives the last moment before them",
+		next.Path(manifestFile), c[len(c)-1].Snapshot)
 }
 
 func (c chain) check(ctx context.Context) error {
