@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"ledgerline/internal/cluster/control/controltest"
 	"ledgerline/internal/tools/admin"
@@ -164,4 +165,55 @@ func TestStartExplainsItself(t *testing.T) {
 	fails(t, "already exists", "certs", "init", "--dir", ca)
 	contains(t, succeeds(t, "certs", "node", "db1", "10.0.0.1", "--dir", ca, "--out", node), "db1, 10.0.0.1")
 	fails(t, "not for the address that this node advertises", "start", "--dir", t.TempDir(), "--certs", node)
+}
+
+func TestStatusTellsANodeThatRunsAmissFromOneThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	dir, n := t.TempDir(), c.Node(3)
+	succeeds(t, "certs", "init", "--dir", dir)
+	succeeds(t, "certs", "node", "127.0.0.1", "--dir", dir)
+	usual := n.Argv
+	n.Stop()
+	n.Argv = append(slices.Clip(usual), "--certs", dir)
+	n.Start()
+	name := "node 3 (" + n.Address() + ") "
+	for _, mode := range []string{"disable", "prefer"} {
+		awaitStatus(t, strings.Replace(c.Node(1).DSN, "sslmode=disable", "sslmode="+mode, 1), 1, name+"runs with --certs", "Restart it without that flag")
+	}
+
+	n.Kill()
+	n.WipeDisk()
+	n.Argv[slices.Index(usual, "--join")+1] = n.Address()
+	n.Start()
+	awaitStatus(t, strings.Replace(n.DSN, "sslmode=disable", "sslmode=require", 1), 2, "ledgerline init --addr "+n.Address()+" --certs NODE")
+
+	n.Kill()
+	n.Argv = n.Argv[:len(usual)]
+	n.Start()
+	if text := awaitStatus(t, c.Node(1).DSN, 1, name+"has yet to rejoin", "start it again with --join"); strings.Contains(text, "usual command") {
+		t.Error("it also advises the usual command")
+	}
+}
+
+func TestStatusNamesAnExpiredCertificate(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Secure: true})
+	n, dir := c.Node(3), t.TempDir()
+	renew := func(lifetime string) {
+		succeeds(t, "certs", "renew", "--dir", string(c.Certs()), "--out", dir, "--lifetime", lifetime)
+	}
+	succeeds(t, "certs", "node", "127.0.0.1", "--dir", string(c.Certs()), "--out", dir)
+	n.Argv[slices.Index(n.Argv, "--certs")+1] = dir
+	n.Restart()
+	testcluster.Eventually(t, "a certificate that the node takes before it expires", func() error {
+		if expiry := n.Metric("ledgerline_certificate_expiry_timestamp_seconds"); time.Until(time.Unix(int64(expiry), 0)) < time.Minute {
+			return nil
+		}
+		renew("5s")
+		return errors.New("it has the long one")
+	})
+	awaitStatus(t, c.Node(1).DSN, 1, "node 3 ("+n.Address()+") runs, but its certificate has expired", "ledgerline certs renew")
+	renew("1000h")
+	awaitStatus(t, c.Node(1).DSN, 0)
 }

@@ -144,7 +144,7 @@ func (s *survey) askPeers(ctx context.Context) (serving []nodehttp.Node) {
 			report, err := askNode(ctx, node)
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if _, older := errors.AsType[*nodehttp.StatusError](err); older {
+			if _, older := errors.AsType[*nodehttp.StatusError](err); older && !wantsTLS(err) {
 				return nil
 			}
 			if err != nil {
@@ -195,7 +195,7 @@ func (s *survey) note(health Health, what string, remedies ...string) {
 	if s.Health != NotServing {
 		s.Health = health
 	}
-	s.Problems = append(s.Problems, Problem{what, remedies})
+	s.Problems = append(s.Problems, Problem{what, slices.DeleteFunc(remedies, func(remedy string) bool { return remedy == "" })})
 }
 
 // judge lists the problems, the causes before their effects.
@@ -244,7 +244,17 @@ func (s *survey) names(addresses []string) string {
 	return strings.Join(names, " and ")
 }
 
-const startIt = "Start %s with its usual command. Its own disk will do, or an old copy, or an empty directory on a new machine at that address."
+// initCommand returns the command that founds a cluster at a node.
+func (r selfReport) initCommand() string {
+	command := "ledgerline init --addr " + r.Address
+	if len(r.Peers) == 0 {
+		command += " --alone"
+	}
+	if r.isSecure() {
+		command += " --certs NODE"
+	}
+	return command
+}
 
 // judgeWaits reports a node that has restarted, and waits for others that are silent.
 func (s *survey) judgeWaits(r selfReport) {
@@ -259,19 +269,19 @@ func (s *survey) judgeWaits(r selfReport) {
 	} else if !r.Joined {
 		s.note(Degraded, fmt.Sprintf("%s has an empty directory, and waits to join a cluster.", s.name(r.Address)),
 			"If its cluster exists, start that cluster's other nodes.",
-			fmt.Sprintf("Only if there is none yet, found one, with --certs if it is secure: ledgerline init --addr %s", r.Address))
+			"Only if there is none yet, found one: "+r.initCommand())
 	} else if len(awaited) > 0 {
 		command := "its usual command and --trust-disk"
 		if r.Command != nil {
 			command = "\n" + shellQuote(append(r.Command, "--trust-disk"))
 		}
 		s.note(Degraded, fmt.Sprintf("%s has restarted, and its member of etcd waits to hear from %s: it cannot tell whether its own disk is an old copy.", s.name(r.Address), s.names(awaited)),
-			fmt.Sprintf(startIt, s.names(awaited)),
+			s.bringBack(awaited),
 			fmt.Sprintf("If that cannot be done, and the disk of %s is not an old copy, stop that node and start it with %s", r.Address, command))
 	}
 	if awaited := slices.DeleteFunc(r.ReplicasAwait, answers); len(awaited) > 0 {
 		s.note(Degraded, fmt.Sprintf("%s has restarted, and its replicas wait to hear from %s.", s.name(r.Address), s.names(awaited)),
-			fmt.Sprintf(startIt, s.names(awaited)), "If it is gone for good, give up what only it has:\n"+s.removal(awaited[0]))
+			s.bringBack(awaited), "If it is gone for good, give up what only it has:\n"+s.removal(awaited[0]))
 	}
 }
 
@@ -304,7 +314,8 @@ func (s *survey) judgeAbsences() {
 		s.note(NotServing, s.sqlError.Error(), "Check --dsn, and that the nodes are running.")
 	default:
 		for _, address := range slices.Sorted(maps.Keys(s.silent)) {
-			s.note(Degraded, fmt.Sprintf("%s does not answer: %v", s.name(address), cmp.Or(errors.Unwrap(s.silent[address]), s.silent[address])), fmt.Sprintf(startIt, "it"))
+			_, remedy := s.absence(address)
+			s.note(Degraded, fmt.Sprintf("%s does not answer: %v", s.name(address), cmp.Or(errors.Unwrap(s.silent[address]), s.silent[address])), remedy)
 		}
 		s.note(NotServing, "no node has a schema lease, so none serves SQL. A lease needs a majority of etcd's members.")
 	}
@@ -338,9 +349,9 @@ func (s *survey) judgeNode(r selfReport) {
 	if r.TrustsDisk {
 		s.note(Degraded, name+" runs with --trust-disk, which would trust an old disk at its next start too.", "Once no node is down, restart it without that flag.")
 	}
-	if expires := r.CertificateExpires; !expires.IsZero() && time.Until(expires) < expiryWarning {
-		s.note(Degraded, fmt.Sprintf("%s has a certificate that expires on %s.", name, expires.Format(time.DateOnly)),
-			"Renew it, and copy it to the node:\nledgerline certs renew --dir CA --out NODE")
+	if left := time.Until(r.CertificateExpires); r.isSecure() && left < expiryWarning {
+		expires := map[bool]string{true: "expires", false: "expired"}[left > 0]
+		s.note(Degraded, fmt.Sprintf("%s has a certificate that %s on %s.", name, expires, r.CertificateExpires.Format(time.DateOnly)), renewIt)
 	}
 }
 

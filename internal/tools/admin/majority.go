@@ -1,9 +1,6 @@
 package admin
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // needed returns the nodes that are down, and have a copy of a shard whose live copies are no majority.
 // Copies are rebuilt only under a leader, so to remove such a node mends nothing.
@@ -31,18 +28,19 @@ func (s *survey) needed() map[int64]bool {
 func (s *survey) judgeDownNodes() {
 	needed := s.needed()
 	for _, node := range s.Nodes {
-		name, start := s.name(node.Address), fmt.Sprintf(startIt, "it")
+		name := s.name(node.Address)
+		absent, start := s.absence(node.Address)
 		switch removed := node.State == "removed"; {
 		case needed[node.ID] && removed:
 			s.note(Degraded, name+" has been removed, but shards that have lost most of their copies still need its vote.", start,
 				"Stop it again once it has no replicas left. If its address cannot be had, restore a backup.")
 		case needed[node.ID]:
-			s.note(Degraded, name+" is down.", start, "Do not remove it now: some of its shards have no majority, and so cannot be rebuilt elsewhere.")
+			s.note(Degraded, name+" "+absent, start, "Do not remove it now: some of its shards have no majority, and so cannot be rebuilt elsewhere.")
 		case !node.Live && removed && node.Etcd:
 			s.note(Degraded, name+" has been removed, but is still a member of etcd. Another member that crashes would wait for it.",
 				"Add a node to take its place, unless three are left.")
 		case !node.Live && !removed:
-			s.note(Degraded, name+" is down.", start, "If it is gone for good:\n"+s.removal(node.Address))
+			s.note(Degraded, name+" "+absent, start, "If it is gone for good:\n"+s.removal(node.Address))
 		}
 	}
 }
