@@ -46,3 +46,28 @@ func TestARestoredCallKeepsItsOverload(t *testing.T) {
 	must(backup.Restore(t.Context(), options(c, dir)))
 	conn.Do("CALL check_callers()")
 }
+
+func TestARoutineComesBackWhateverItsDefaultsNeed(t *testing.T) {
+	t.Parallel()
+	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	conn := c.Node(1).Connect()
+	conn.Do(`CREATE SCHEMA a; SET search_path = a; CREATE SEQUENCE ids; CREATE TABLE numbered (id serial);
+		CREATE FUNCTION drawn(id bigint DEFAULT nextval('ids')) RETURNS bigint LANGUAGE sql AS 'SELECT id';
+		CREATE FUNCTION of_column(id bigint DEFAULT nextval('numbered_id_seq')) RETURNS bigint LANGUAGE sql AS 'SELECT id';
+		CREATE FUNCTION bound() RETURNS bigint RETURN nextval('ids') + drawn(0);
+		CREATE FUNCTION own(n int) RETURNS int IMMUTABLE RETURN n + 1;
+		CREATE FUNCTION caller(n int DEFAULT own(10)) RETURNS int RETURN n;
+		CREATE OR REPLACE FUNCTION own(n int DEFAULT own(1)) RETURNS int IMMUTABLE RETURN n + 1;
+		CREATE TABLE t (a bigint DEFAULT drawn(), b bigint DEFAULT of_column(), c bigint DEFAULT bound(), d int DEFAULT own());
+		CREATE VIEW v AS SELECT own(), caller()`)
+	const routines = "SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace = 'a'::regnamespace ORDER BY proname"
+	want := conn.Rows(routines)
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP SCHEMA a CASCADE")
+	restoreWhole(t, options(c, dir))
+	if got := conn.Rows(routines); !slices.Equal(got, want) {
+		t.Errorf("got  %q\nwant %q", got, want)
+	}
+	expect(t, conn, "INSERT INTO t DEFAULT VALUES RETURNING *", "1|1|2|3")
+	expect(t, conn, "TABLE v", "3|11")
+}

@@ -93,6 +93,7 @@ func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.S
 		d.addUnvalidated(d.schema)
 		d.addForeignKeys(d.schema)
 		err = cmp.Or(err, d.addSequences(ctx, d.schema, d.apart, sequences), d.addViews(system, d.schema))
+		d.addCircularRoutines()
 		d.addTriggers(d.schema)
 	})
 	step(all[:1], func(d *definitions) {

@@ -19,7 +19,7 @@ type routineOrder struct {
 	made    map[catalog.TableID]bool
 }
 
-// addRoutinesAfter is called when the types, and some more objects, have been added.
+// addRoutinesAfter is called when the types, the sequences and some more objects have been added.
 func (d *definitions) addRoutinesAfter(objects ...*catalog.Table) {
 	if d.made == nil {
 		d.routineOrder = routineOrder{d.schema.Routines(), slices.DeleteFunc(d.schema.Routines(), func(t *catalog.Table) bool { return !t.Routine.Bound }), map[catalog.TableID]bool{}}
@@ -29,7 +29,7 @@ func (d *definitions) addRoutinesAfter(objects ...*catalog.Table) {
 	}
 	isMissing := func(id catalog.TableID) bool {
 		t := d.schema.ObjectByID(id)
-		return !d.made[id] && t != nil && t.Keyword() != "TYPE"
+		return !d.made[id] && t != nil && t.Keyword() != "TYPE" && t.Sequence == nil
 	}
 	for left := -1; left != len(d.waiting); {
 		left = len(d.waiting)
@@ -48,6 +48,22 @@ func (d *definitions) addRoutinesAfter(objects ...*catalog.Table) {
 		}
 		return isDue
 	})
+}
+
+// addCircularRoutines comes after all other objects. The routines that still wait do so for each other, by their parameters' defaults.
+// So they are first made with NULL for those.
+func (d *definitions) addCircularRoutines() {
+	for _, t := range d.waiting {
+		stub, routine := *t, *t.Routine
+		stub.Routine, routine.Params = &routine, slices.Clone(routine.Params)
+		for i, p := range routine.Params {
+			if p.Default != nil {
+				routine.Params[i].Default = &catalog.Source{Text: "NULL"}
+			}
+		}
+		d.add("routine", t.Sibling(routine.Name), "%s", d.schema.RoutineDefinition(&stub, d.schema.FullNamer))
+	}
+	d.addRoutinesAfter(d.waiting...)
 }
 
 // routinesAmong returns each routine once.
