@@ -101,3 +101,29 @@ func TestAnImportFollowsUpdatesOfWideRows(t *testing.T) {
 	theirs.Do("UPDATE t SET n = 1")
 	awaitSame(t, theirs, ours, total)
 }
+
+func TestAnImportComputesInTheZoneOfItsSource(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	s, postgres := server{t: t, dsn: cluster.DSNs()[0]}, startPostgres(t, "--wal_level=logical")
+	ours, theirs, ledgerline := cluster.Node(1).Connect(), postgres.connect(), testcluster.Binary(t)
+	theirs.Do("ALTER ROLE ALL SET timezone = 'Asia/Tokyo'; SET timezone = 'Asia/Tokyo'")
+	for _, table := range []string{"a", "b"} {
+		theirs.Do("CREATE TABLE " + table + ` (at timestamptz CHECK (extract(hour FROM at) BETWEEN 8 AND 18));
+			ALTER TABLE ` + table + " REPLICA IDENTITY FULL; INSERT INTO " + table + " VALUES ('2026-01-02 08:00')")
+	}
+	command := []string{"import", "--from", postgres.dsn, "--pg-dump", postgresBin + "pg_dump", "--dsn", s.dsn}
+	theirs.Do("CREATE MATERIALIZED VIEW days AS SELECT at::date::text FROM a")
+	follower := s.command(ledgerline, append(command, "--follow")...)
+	follower.Stderr = t.Output()
+	must(t, follower.Start())
+	t.Cleanup(func() { _ = follower.Wait() })
+	const times = "SELECT extract(epoch FROM at)::bigint FROM (TABLE a UNION ALL TABLE b) both_tables"
+	awaitSame(t, theirs, ours, times)
+	theirs.Do("UPDATE a SET at = at + interval '1 minute'; UPDATE b SET at = at + interval '1 minute'")
+	awaitSame(t, theirs, ours, times)
+	must(t, follower.Process.Signal(os.Interrupt))
+	must(t, follower.Wait())
+	s.run(ledgerline, command...)
+	awaitSame(t, theirs, ours, "TABLE days")
+}

@@ -57,9 +57,9 @@ func (r *run) copyTables(ctx context.Context) error {
 	}
 	idle := make(chan *pgx.Conn, r.Streams)
 	for i := range r.Streams {
-		conn, err := connectToTarget(ctx, r.DSNs[i%len(r.DSNs)], joinRun)
+		conn, err := r.connectInZone(ctx, r.DSNs[i%len(r.DSNs)])
 		if err != nil {
-			conn, err = connectToTarget(ctx, r.target.Config().ConnString(), joinRun)
+			conn, err = r.connectInZone(ctx, r.target.Config().ConnString())
 		}
 		if err != nil {
 			return err

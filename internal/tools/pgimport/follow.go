@@ -91,6 +91,7 @@ type follower struct {
 // follow applies the transactions before a position, and returns how many changes they had.
 func (r *run) follow(ctx context.Context, until replay.LSN) (changes int64, err error) {
 	f := &follower{run: r, copiedAt: map[uint32]replay.LSN{}}
+	f.batch.Zone = r.zone
 	f.batch.Resolve = func(relation *pglogrepl.RelationMessage) (*replay.Table, error) { return r.resolve(ctx, relation) }
 	_, err = fmt.Sscan(r.state[appliedKey], (*uint64)(&f.applied.commit), &f.applied.changes)
 	for i := 0; err == nil && i < len(r.tables); i++ {

@@ -71,7 +71,8 @@ type run struct {
 	source, target *pgx.Conn
 	state          map[string]string
 	tables         []table
-	advanced       bool // it has got something done
+	zone           string // the source's time zone
+	advanced       bool   // it has got something done
 	// batchLimit, unless it is 0, is how many changes to apply at once. The rows that they replace have been too wide for more.
 	batchLimit int
 }
@@ -187,7 +188,7 @@ func (r *run) try(ctx context.Context, dsn string) (_ Summary, err error) {
 	if r.tables, err = collect[table](ctx, r.source, listTables); err != nil {
 		return Summary{}, err
 	}
-	for _, step := range []func(context.Context) error{r.loadState, r.once(beforeRows), r.createSlot, r.copyTables, r.once(afterRows)} {
+	for _, step := range []func(context.Context) error{r.loadState, r.learnZone, r.once(beforeRows), r.createSlot, r.copyTables, r.once(afterRows)} {
 		if err := step(ctx); err != nil {
 			return Summary{}, err
 		}

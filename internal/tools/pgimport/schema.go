@@ -78,7 +78,7 @@ func (r *run) once(s stage) func(context.Context) error {
 		if err != nil {
 			return err
 		}
-		conn, err := connectToTarget(ctx, r.target.Config().ConnString(), joinRun)
+		conn, err := r.connectInZone(ctx, r.target.Config().ConnString())
 		if err != nil {
 			return err
 		}

@@ -81,6 +81,8 @@ func (r row) completed(before row) row {
 
 // A Batch is the outcome of some changes.
 type Batch struct {
+	// Zone, if set, is the time zone in which rows are checked. They are matched by their text in the session's own, which is UTC.
+	Zone string
 	// Resolve returns the table for a relation, or nil to ignore its changes.
 	Resolve func(*pglogrepl.RelationMessage) (*Table, error)
 	// Refused, if set, is told of each row that a table does not take, or lacks. The batch then goes on without it.
@@ -220,14 +222,14 @@ func (t *Table) keyOf(r row) (key row) {
 func (b *Batch) Apply(ctx context.Context, conn *pgx.Conn) error {
 	for _, o := range b.outcomes {
 		o.refused = b.Refused
-		if err := o.apply(ctx, conn); err != nil {
+		if err := o.apply(ctx, conn, b.Zone); err != nil {
 			return fmt.Errorf("applying changes to %s: %w", o.Name, err)
 		}
 	}
 	return nil
 }
 
-func (o *outcome) apply(ctx context.Context, conn *pgx.Conn) error {
+func (o *outcome) apply(ctx context.Context, conn *pgx.Conn, zone string) error {
 	if o.truncated {
 		if _, err := conn.Exec(ctx, o.Truncate); err != nil {
 			return err
@@ -245,6 +247,20 @@ func (o *outcome) apply(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil || len(lines) == 0 {
 		return err
 	}
+	if zone == "" || zone == "UTC" {
+		return o.insert(ctx, conn, columns, lines)
+	}
+	const setZone = "SELECT pg_catalog.set_config('timezone', $1, true)"
+	if _, err = conn.Exec(ctx, setZone, zone); err == nil {
+		err = o.insert(ctx, conn, columns, lines)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, setZone, "UTC")
+	}
+	return err
+}
+
+func (o *outcome) insert(ctx context.Context, conn *pgx.Conn, columns row, lines []string) error {
 	for i := range lines {
 		lines[i] += "\n"
 	}
@@ -255,7 +271,7 @@ func (o *outcome) apply(ctx context.Context, conn *pgx.Conn) error {
 	if o.refused != nil {
 		return CopyWhatFits(ctx, conn, statement, lines, func(line string, err error) { o.refused(o.Name, line, err) })
 	}
-	_, err = conn.PgConn().CopyFrom(ctx, strings.NewReader(strings.Join(lines, "")), statement)
+	_, err := conn.PgConn().CopyFrom(ctx, strings.NewReader(strings.Join(lines, "")), statement)
 	return err
 }
 
