@@ -11,7 +11,7 @@ Each run leaves its cluster's slot exactly at the chain's end. So a run that fin
 
 The test then showed that the two clusters' times overlap, so "the latest" must mean the last link, and not its timestamp.
 
-The cost is a full backup after a crash between a manifest and the move of its slot, or after the slot was dropped. A chain of one plain backup has no slot: see [3343](3343-a-backup-leaves-a-record.md).
+The cost is a full backup after a crash between a manifest and the move of its slot, or after the slot was dropped. A chain of one plain backup has no slot. So [3343](3343-a-backup-leaves-a-record.md) has since put a record in the place of this test.
 We first refused that too, and `TestIncrementsRestoreAnyMomentThatTheyCover` objected.
 We then believed any chain of one backup, until an independent check began one with `--incremental` on the copy. A manifest now says whether it has left a slot.
 

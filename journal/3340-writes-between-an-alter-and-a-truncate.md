@@ -18,4 +18,10 @@ Test: `TestWritesBetweenAnAlterAndATruncateArriveWithTheirColumns`.
 
 ## What is left
 
-REST
+Writes that follow a rewrite, a first `TRUNCATE` or the table's making are in an index that no published version has. They are still left out if the block then takes the table away.
+
+We tried to store them there, with that index in the second record. Three blocks with one such index then arrived whole. But a block that had also written before lost those writes: an update did not arrive, or came as an insertion.
+All of a commit's rows have one timestamp, and the history has one definition of a table at a time. The feed also took the record for a rewrite, and nothing said how long the shards keep an index that was never published. We withdrew it.
+A fix needs a list of indexes and definitions in the record, their retention, and a phase in the feed for each.
+
+`TestKnownBugAWriteBetweenARewriteAndATruncateDoesNotArrive` shows it.

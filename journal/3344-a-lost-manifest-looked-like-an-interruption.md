@@ -8,7 +8,7 @@ An independent check removed the last increment's manifest. `backup verify` pass
 An interrupted run leaves just those files, so the two could not be told apart.
 
 Each later link now ends with an empty file, `finished`. Without a manifest beside it, `verify` fails, and so does a restore to the latest moment. The error names the last moment that `--at` can still give.
-The next backup takes a lost increment's place with a full one, as before.
+The next run takes a lost increment again, or a full backup if the cluster no longer has those changes.
 
 A file that says "begun" and is then removed would have no window between two writes. But a bucket may forbid deletions, and there it would never notice.
 

@@ -286,15 +286,16 @@ func TestTheLossOfTheLastManifestIsNoticed(t *testing.T) {
 	refused(t, "000001.manifest.json is missing")(backup.Verify(t.Context(), chain.Dir))
 	refused(t, "000001.manifest.json is missing")(backup.Restore(t.Context(), chain))
 
-	must(backup.Backup(t.Context(), chain)) // a full one takes its place
+	conn.Do("CREATE TABLE needs_a_full_backup AS SELECT 1")
+	must(backup.Backup(t.Context(), chain))
 	must(backup.Verify(t.Context(), chain.Dir))
-	remove("000001.manifest.json")
-	refused(t, fmt.Sprint("--at ", first.Snapshot))(backup.Verify(t.Context(), chain.Dir))
-	conn.Do("DROP TABLE t")
+	remove("000002.manifest.json")
+	refused(t, "000002.manifest.json is missing")(backup.Verify(t.Context(), chain.Dir))
+	conn.Do("DROP TABLE t, needs_a_full_backup")
 	chain.At = fmt.Sprint(first.Snapshot)
 	restoreWhole(t, chain)
 
-	remove("000001.finished") // as after an interruption
+	remove("000002.finished") // as after an interruption
 	must(backup.Verify(t.Context(), chain.Dir))
 }
 
@@ -308,4 +309,19 @@ func TestARoleThatExistsGetsTheRightsOfTheBackup(t *testing.T) {
 	restoreWhole(t, chain)
 	expect(t, conn, rights, want)
 	expect(t, conn, "SELECT rolcreatedb, pg_has_role('local', 'staff', 'member') FROM pg_roles WHERE rolname = 'local'", "t|t")
+}
+
+func TestAnIncrementFollowsOneThatDidNotMoveItsSlot(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t (n int)")
+	first := must(backup.Verify(t.Context(), chain.Dir))
+	must(backup.Backup(t.Context(), chain))
+	conn.Do(fmt.Sprintf("SELECT ledgerline.hold_changes('ledgerline_backup_%d', %[1]d)", first.Snapshot)) // as after a crash just before that
+	conn.Do("INSERT INTO t VALUES (1)")
+	chain.At = conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do("INSERT INTO t VALUES (2)")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t")
+	restoreWhole(t, chain)
+	expect(t, conn, "TABLE t", "1")
 }

@@ -131,13 +131,26 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, copied func(*
 	return b.manifest, nil
 }
 
+// leaveRecord comes before a manifest or a plan is written. A copy of a lone node has the cluster's id too, but not this record.
+func (c *cluster) leaveRecord(ctx context.Context, m *manifest) error {
+	err := c.scan(ctx, fmt.Sprintf("SELECT ledgerline.mark_backup(%d)", m.Snapshot), &m.Marked)
+	if inClass(err, badName) || hasCode(err, pgerr.FeatureNotSupported) { // the node is yet to be upgraded
+		return nil
+	}
+	return err
+}
+
+func (c *cluster) hasRecordOf(ctx context.Context, m *manifest) (has bool, err error) {
+	err = c.scan(ctx, fmt.Sprintf("SELECT ledgerline.has_backup(%d)", m.Snapshot), &has)
+	return has, err
+}
+
 // resume fails unless the cluster still has the snapshot of an earlier run.
 func (b *backup) resume(ctx context.Context) error {
 	if err := b.retain(ctx, b.ResumeFor); err != nil || !b.Marked {
 		return err
 	}
-	var own bool
-	if err := b.scan(ctx, fmt.Sprintf("SELECT ledgerline.has_backup(%d)", b.Snapshot), &own); err != nil || own {
+	if own, err := b.hasRecordOf(ctx, b.manifest); err != nil || own {
 		return err
 	}
 	b.release(ctx)
@@ -180,8 +193,7 @@ func (b *backup) plan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = b.scan(ctx, fmt.Sprintf("SELECT ledgerline.mark_backup(%d)", m.Snapshot), &m.Marked)
-	if err != nil && !inClass(err, badName) && !hasCode(err, pgerr.FeatureNotSupported) { // as from a node that is yet to be upgraded
+	if err := b.leaveRecord(ctx, m); err != nil {
 		return err
 	}
 	tables := slices.DeleteFunc(slices.Clone(m.Definitions), func(d definition) bool { return d.Kind != "table" })

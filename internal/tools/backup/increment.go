@@ -49,7 +49,7 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		case errors.Is(err, errLostWrites):
 			fmt.Fprintln(c.Progress, "The last backup may have writes that the cluster has lost, so this one is full.")
 		case errors.Is(err, errOtherHistory):
-			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be too old or of a copy of it, so this one is full.")
+			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be of a copy of it, so this one is full.")
 		case err != nil || whole:
 			return links, err
 		default:
@@ -58,7 +58,6 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		next = filesOfLink(root, len(links))
 	}
 	full, err := c.takeFull(ctx, next, func(m *manifest) error {
-		m.Held = true
 		return c.holdChanges(ctx, append(links, link{manifest: m}))
 	})
 	if err == nil && len(links) > 0 {
@@ -89,15 +88,11 @@ func awaitingSlot(err error) error {
 // takeIncrement stores the changes since a chain's end. whole says that they reach the present.
 func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
 	last := links[len(links)-1]
-	// A copy of a lone node has the cluster's id too, but each run moves only one slot. A plain backup leaves only a record.
-	var own bool
-	const isAt = `SELECT coalesce((SELECT confirmed_flush_lsn::text = '%s' FROM pg_catalog.pg_replication_slots WHERE slot_name = '%s'),
-		%t AND ledgerline.has_backup(%d))`
-	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1 && !last.Held, last.Snapshot), &own); err != nil || !own {
-		return nil, false, cmp.Or(err, errOtherHistory)
-	}
 	if err := c.holdChanges(ctx, links); err != nil {
 		return nil, false, err
+	}
+	if own, err := c.hasRecordOf(ctx, last.manifest); err != nil || !own {
+		return nil, false, cmp.Or(err, errOtherHistory)
 	}
 	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot}
 	if err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return c.takeSnapshot(ctx, conn, m, 0) }); err != nil {
@@ -155,6 +150,9 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if !whole {
 		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
 		m.Definitions, m.Cut = withCountersOf(m.undoingSetbacks(c.definitionsAsOf(ctx, m), m.Snapshot), last.Definitions), true
+	}
+	if err := c.leaveRecord(ctx, m); err != nil {
+		return nil, false, err
 	}
 	if err := writeManifest(ctx, files, manifestFile, m); err != nil {
 		return nil, false, err

@@ -57,9 +57,7 @@ type manifest struct {
 	Gaps [][2]int64 `json:",omitempty"`
 	// Losses is how often the cluster had gone on without acknowledged writes, before the snapshot.
 	Losses int64 `json:",omitempty"`
-	// Held says that a full backup has left a slot at its snapshot, as every increment does.
-	Held bool `json:",omitempty"`
-	// Marked says that a full backup has left a record of its snapshot, which tells the cluster from a copy of it.
+	// Marked says that the backup has left a record of its snapshot, which tells the cluster from a copy of it.
 	Marked bool `json:",omitempty"`
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
