@@ -6,9 +6,11 @@ Subject: Bugs that independent checks found.
 An independent check made a function whose parameter defaults to `nextval`. The backup passed `verify`, and had no trace of the function, nor of those whose defaults call it.
 
 A routine waits until all that its signature uses has been listed. Sequences were never counted as listed, and whatever still waited at the end was dropped without a word.
-So was a routine whose default calls itself. A `RETURN` body with `nextval` came back as a string.
+So was a routine whose default calls itself. A `RETURN` body with `nextval` came back as a string, and could then call another overload.
 
 Sequences come before all routines, so none waits for them now. Those that are left at the end wait only for each other: they are made with NULL for their defaults, and then replaced.
 To do that earlier would let a check copy the NULL.
 
 Test: `TestARoutineComesBackWhateverItsDefaultsNeed`.
+
+`pg_dump` has a like fault, which is still open: a default's use of a column's sequence is not in `pg_depend`. To add it would close a circle if that table's own default calls the routine, so it needs the search that `RETURN` bodies have. We have not tried that (`TestKnownBugADumpHasARoutineBeforeTheSerialInItsDefault`).

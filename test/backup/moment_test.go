@@ -325,3 +325,13 @@ func TestAnIncrementFollowsOneThatDidNotMoveItsSlot(t *testing.T) {
 	restoreWhole(t, chain)
 	expect(t, conn, "TABLE t", "1")
 }
+
+func TestRowsWithoutAKeyAreReplayedInAnyOutputStyle(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t (n int, took interval, hash bytea); INSERT INTO t VALUES (1, '1 day', 'a'), (2, '1 day', 'a')")
+	conn.Do("DELETE FROM t WHERE n = 1; UPDATE t SET n = 3")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t; ALTER ROLE ALL SET IntervalStyle = iso_8601; ALTER ROLE ALL SET bytea_output = escape")
+	restoreWhole(t, chain)
+	expect(t, conn, "SELECT array_agg(n) FROM t", "{3}")
+}

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -70,4 +73,18 @@ func TestARoutineComesBackWhateverItsDefaultsNeed(t *testing.T) {
 	}
 	expect(t, conn, "INSERT INTO t DEFAULT VALUES RETURNING *", "1|1|2|3")
 	expect(t, conn, "TABLE v", "3|11")
+}
+
+// pg_dump goes by pg_depend.
+func TestKnownBugADumpHasARoutineBeforeTheSerialInItsDefault(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do("CREATE SEQUENCE s; CREATE TABLE t (id serial); CREATE FUNCTION f(a bigint DEFAULT nextval('s'), b bigint DEFAULT nextval('t_id_seq')) RETURNS bigint RETURN a + b")
+	const needs = "SELECT count(*) FROM pg_depend WHERE objid = (SELECT oid FROM pg_proc WHERE proname = 'f') AND refobjid = '%s'::regclass"
+	expect(t, conn, fmt.Sprintf(needs, "s"), "1")
+	var bug error
+	if conn.Int(fmt.Sprintf(needs, "t_id_seq")) == 0 {
+		bug = errors.New("the function does not depend on the column's sequence")
+	}
+	knownbug.Expect(t, bug)
 }
