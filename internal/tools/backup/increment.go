@@ -41,7 +41,7 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 	if _, unplanned := place.Read(ctx, next, planFile); len(links) > 0 && unplanned != nil {
 		increment, whole, err := c.takeIncrement(ctx, links, next)
 		if increment != nil {
-			links = append(links, link{increment, next})
+			links, err = append(links, link{increment, next}), cmp.Or(err, markFinished(ctx, next))
 		}
 		switch {
 		case hasCode(err, pgerr.SnapshotTooOld), hasCode(err, pgerr.NotInPrerequisiteState):
@@ -58,10 +58,16 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		next = filesOfLink(root, len(links))
 	}
 	full, err := c.takeFull(ctx, next, func(m *manifest) error {
-		m.Held = true
 		return c.holdChanges(ctx, append(links, link{manifest: m}))
 	})
+	if err == nil && len(links) > 0 {
+		err = markFinished(ctx, next)
+	}
 	return append(links, link{full, next}), err
+}
+
+func markFinished(ctx context.Context, files place.Place) error {
+	return files.Write(ctx, finishedFile, place.Bytes(nil))
 }
 
 func (c chain) slot() string { return fmt.Sprint("ledgerline_backup_", c[0].Snapshot) }
@@ -82,14 +88,11 @@ func awaitingSlot(err error) error {
 // takeIncrement stores the changes since a chain's end. whole says that they reach the present.
 func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
 	last := links[len(links)-1]
-	// A copy of a lone node has the cluster's id too, but each run moves only one slot. A plain backup makes none.
-	var own bool
-	const isAt = "SELECT coalesce((SELECT confirmed_flush_lsn::text = '%s' FROM pg_catalog.pg_replication_slots WHERE slot_name = '%s'), %t)"
-	if err := c.scan(ctx, fmt.Sprintf(isAt, replay.LSN(last.Snapshot+1), links.slot(), len(links) == 1 && !last.Held), &own); err != nil || !own {
-		return nil, false, cmp.Or(err, errOtherHistory)
-	}
 	if err := c.holdChanges(ctx, links); err != nil {
 		return nil, false, err
+	}
+	if own, err := c.hasRecordOf(ctx, last.manifest); err != nil || !own {
+		return nil, false, cmp.Or(err, errOtherHistory)
 	}
 	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot}
 	if err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return c.takeSnapshot(ctx, conn, m, 0) }); err != nil {
@@ -148,6 +151,9 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
 		m.Definitions, m.Cut = withCountersOf(m.undoingSetbacks(c.definitionsAsOf(ctx, m), m.Snapshot), last.Definitions), true
 	}
+	if err := c.leaveRecord(ctx, m); err != nil {
+		return nil, false, err
+	}
 	if err := writeManifest(ctx, files, manifestFile, m); err != nil {
 		return nil, false, err
 	}
@@ -181,11 +187,22 @@ func (m *manifest) undoingSetbacks(definitions []definition, after int64) []defi
 	return definitions
 }
 
+// wholeMoment returns the last timestamp up to a manifest's snapshot that is within none of its PartialCommits, where the cluster may refuse to be read.
+func (m *manifest) wholeMoment() int64 {
+	for at := m.Snapshot; ; {
+		i := slices.IndexFunc(m.PartialCommits, func(period [2]int64) bool { return period[0] < at && at <= period[1] })
+		if i < 0 {
+			return at
+		}
+		at = m.PartialCommits[i][0]
+	}
+}
+
 // definitionsAsOf is for the counters of sequences that have been dropped since a manifest's snapshot. If it fails, it returns the manifest's own.
 func (c *cluster) definitionsAsOf(ctx context.Context, m *manifest) (past []definition) {
 	err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
-			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.Snapshot))
+			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.wholeMoment()))
 			if err == nil {
 				past, err = collect[definition](ctx, conn, fmt.Sprintf(listDefinitions, "''"))
 			}
