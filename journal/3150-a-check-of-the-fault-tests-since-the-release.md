@@ -13,7 +13,7 @@ But earlier releases can leave such a directory, and this one opens it. With the
 
 ## Eased, and left
 
-None of these strict forms was written. Each needs a new hook or a change to the product, or could fail on a starved machine.
+Three of these strict forms were written later: [3386](3386-three-easings-undone.md). Each other needs a new hook or a change to the product, or could fail on a starved machine.
 
 | Change | What it could hide | The strict form |
 |---|---|---|

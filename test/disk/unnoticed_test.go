@@ -168,3 +168,9 @@ func TestACleanStopDoesNotReleaseAShardThatHasLostABuild(t *testing.T) {
 	n.Restart()
 	must(t, missesRows(t, n.Connect()))
 }
+
+func TestStatusNamesAShardThatLacksAcknowledgedWrites(t *testing.T) {
+	n := loseABuild(t)
+	n.Restart()
+	awaitProblem(t, &testcluster.Cluster{Nodes: []*testcluster.Node{n}}, n, "lack acknowledged writes")
+}

@@ -52,6 +52,7 @@ type selfReport struct {
 	Peers              []string  `json:"peers"`
 	EtcdAwaits         []string  `json:"etcd_awaits"`
 	ReplicasAwait      []string  `json:"replicas_await"`
+	LacksWrites        []int64   `json:"lacks_writes"`
 	TimeAwaits         []string  `json:"time_awaits"`
 	TimeMembers        []int64   `json:"time_members"`
 	DiskFull           bool      `json:"disk_full"`
@@ -216,6 +217,7 @@ func (s *survey) judge() {
 	for _, address := range addresses {
 		s.judgeNode(s.reports[address])
 	}
+	s.judgeLostWrites(addresses)
 	s.judgeShards()
 	s.judgeIndexes()
 	s.judgeZones()
