@@ -33,6 +33,7 @@ type leadership struct {
 	recoveries          map[base.NodeID]uint64 // the nonce of each member's last recovery request
 	commit              uint64                 // as of the last tick: a member that has this is keeping up
 	changeIndex         uint64                 // of the last membership change that was proposed
+	changedAt           int64                  // the tick at which that was
 	record              *recordUpdate          // see voters.go
 	promoting           base.NodeID            // a learner that has caught up and may be promoted, or 0
 	nextTransfer        int64                  // the first tick at which a transfer may be tried
@@ -113,7 +114,7 @@ func (l *leadership) reconcile(now int64) {
 			g.proposeQueued()
 			if g.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node))}) == nil {
 				g.advance()
-				l.changeIndex, l.installed, l.snapshots = g.logEnd().index, 0, 0
+				l.changeIndex, l.changedAt, l.installed, l.snapshots = g.logEnd().index, now, 0, 0
 			}
 		} else if to := l.successor(wanted, now); to != 0 {
 			l.transferTo(to, now)

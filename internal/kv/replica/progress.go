@@ -14,6 +14,9 @@ import (
 // more. Further snapshots do not count as progress.
 const maxUsefulSnapshots = 3
 
+// lateVoterTicks is how long a move waits for a voter that lacks its last change, and is not needed for a majority.
+const lateVoterTicks = 50
+
 // CatchUpProgress is a leader's report to the balancer on a replica move.
 type CatchUpProgress struct {
 	// Settled says that the members are exactly the nodes asked about, that all are voters, that no
@@ -38,7 +41,8 @@ func (h *Host) CatchUpProgress(shard base.ShardID, nodes []base.NodeID) (progres
 	case !g.leading() || g.applied.index < g.leadership.changeIndex:
 	case len(g.applied.learners) == 0:
 		voters := union(g.applied.voters)
-		progress.Settled = slices.Equal(voters, union(nodes)) && slices.Equal(voters, g.leadership.record.Nodes) && g.appliedIsReplicated()
+		progress.Settled = slices.Equal(voters, union(nodes)) && slices.Equal(voters, g.leadership.record.Nodes) &&
+			g.appliedIsReplicated() && !g.leadership.awaitsChangeStored(h.ticks.Load())
 	case slices.Contains(nodes, g.applied.learners[0]):
 		progress.Stalled = time.Duration(h.ticks.Load()-g.leadership.progressAt) * tickInterval
 	}
@@ -55,6 +59,15 @@ func (g *Group) appliedIsReplicated() bool {
 		}
 	})
 	return stored > len(g.applied.voters)/2
+}
+
+// awaitsChangeStored reports whether a voter has yet to store a recent change of membership. Until a third voter has its promotion
+// it cannot stand, and the second, which may not know of the commit, needs the first one's vote.
+func (l *leadership) awaitsChangeStored(now int64) (awaits bool) {
+	l.group.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
+		awaits = awaits || p.Match < l.changeIndex
+	})
+	return awaits && now-l.changedAt < lateVoterTicks
 }
 
 // noteLearnerProgress is called at each tick of a leader.

@@ -146,3 +146,26 @@ func TestTrapASecondVoterSettlesOnlyOnceItHasStoredItsPromotion(t *testing.T) {
 	h.Start(2)
 	h.converge(0)
 }
+
+// The trap: the first two voters are a majority of three, but without the leader they are none of two.
+func TestTrapAThirdVoterSettlesOnlyOnceItHasStoredItsPromotion(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1, PowerLoss: true})
+	h.settle()
+	h.Move(0, 1, 2)
+	h.Await("node 3 to leave", func() bool { return h.Group(3, 0) == nil })
+	first, second, third := h.Group(1, 0), h.Group(2, 0), h.Node(3)
+	settled := func() bool { return h.Node(h.Leader(0)).Host.CatchUpProgress(0, h.Replicas(0)).Settled }
+	third.Spared.Store(new(func() bool { return len(first.CommittedVoters()) == 2 && len(second.CommittedVoters()) == 2 }))
+	third.Syncs.Lock()
+	release := sync.OnceFunc(third.Syncs.Unlock)
+	defer release()
+	h.Move(0, 1, 2, 3)
+	h.Await("the promotion", func() bool { return len(first.Voters()) == 3 && len(second.Voters()) == 3 })
+	if settled() {
+		t.Error("the move has settled, and node 3 has not stored it")
+	}
+	release()
+	h.Await("the move to settle", settled)
+	h.Stop(1)
+	h.Await("another leader", func() bool { return h.Group(2, 0).Leader() > 1 })
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/storage/disk"
 )
