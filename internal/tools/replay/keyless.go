@@ -83,9 +83,13 @@ func (o *outcome) deleteEnough(ctx context.Context, conn *pgx.Conn, columns row,
 	return deleted, nil
 }
 
+// concatenation ends each value with whether it is NULL, and a bar. So (1, 11) differs from (11, 1), of which there may be very many.
 func concatenation(expressions row) string {
-	var calls []string
-	for some := range slices.Chunk(expressions, maxArguments) {
+	var arguments, calls []string
+	for _, e := range expressions {
+		arguments = append(arguments, e, e+" IS NULL", "'|'")
+	}
+	for some := range slices.Chunk(arguments, maxArguments) {
 		calls = append(calls, "pg_catalog.concat("+strings.Join(some, ", ")+")")
 	}
 	return strings.Join(calls, " || ")
@@ -94,8 +98,15 @@ func concatenation(expressions row) string {
 // textsOf returns the concatenation of each row, as a literal.
 func textsOf(rows []row) (texts []string) {
 	for _, r := range rows {
-		values := slices.DeleteFunc(slices.Clone(r), func(value string) bool { return value == null })
-		texts = append(texts, "'"+toLiteral.Replace(strings.Join(values, ""))+"'")
+		var text strings.Builder
+		for _, value := range r {
+			if value == null {
+				text.WriteString("t|")
+			} else {
+				text.WriteString(value + "f|")
+			}
+		}
+		texts = append(texts, "'"+toLiteral.Replace(text.String())+"'")
 	}
 	return texts
 }
