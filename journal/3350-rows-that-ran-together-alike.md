@@ -9,6 +9,6 @@ A replay finds such rows by their values run together, and inserts again those t
 
 Each value now ends with whether it is NULL, and a bar. Only texts that have that ending inside can still be alike, and those are still put right. To quote each value would cost a call for every column of every scanned row.
 
-The cost is three arguments for each column in that scan, in place of one. We have not measured it.
+The cost is three arguments for each column in that scan, in place of one. In one run each on a busy machine, a backup and restore with 800 deletions from a table of 1,590 columns took 12 s in place of 4.
 
 Test: `TestAReplayDeletesNoRowThatOnlyRunsTogetherAlike`.
