@@ -532,6 +532,7 @@ func (b *txnBlock) returnTo(ctx context.Context, at int) {
 	b.keepChannelActions(to.channels)
 	b.advisory.RollbackTo(to.advisory)
 	b.locks.releaseTo(to.locks)
+	b.txn.KeepLocks(b.locks.Fenced())
 	b.settings.Restore(to.settings)
 	b.keepSavepoints(at + 1)
 	b.readOnly, b.failed = to.readOnly, false

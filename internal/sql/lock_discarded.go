@@ -65,12 +65,28 @@ func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
 	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
 }
 
-// checkCopies follows DDL in a block that had locked so many tables before it. If the block has written, it may have
-// copied a table that the statement has only now locked, and discards. A write before the lock would have missed that copy.
-func (b *txnBlock) checkCopies(ctx context.Context, before int) error {
+// checkCopies follows DDL in a block that had locked so many tables before it, and had the earlier private schema, or nil.
+// If the block has written, it may have copied what the statement discards. A write before the lock would have missed that copy.
+func (b *txnBlock) checkCopies(ctx context.Context, held int, earlier *catalog.Schema) error {
 	if b.txn == nil || !b.txn.HasDDL() || !b.locks.HasRunAWrite() {
 		return nil
 	}
-	fenced := b.locks.Fenced()
-	return b.txn.CheckCopiesOf(ctx, fenced[min(before, len(fenced)):])
+	return b.txn.CheckCopiesOf(ctx, b.locks.Fenced(), held, earlier)
+}
+
+// privateSchema returns that of the block's DDL, or nil if it has none.
+func (b *txnBlock) privateSchema() *catalog.Schema {
+	if b.txn == nil || !b.txn.HasDDL() {
+		return nil
+	}
+	return b.txn.PrivateSchema()
+}
+
+// noteLocks tells the transaction what a statement runs under, once that has its locks.
+func (s *Session) noteLocks(needs *statementLocks, takesSnapshot bool) {
+	var locked []catalog.TableID
+	if takesSnapshot && s.calls.view == nil { // otherwise it reads at a snapshot that may be older than the locks
+		locked = s.block.locks.Fenced()
+	}
+	s.block.txn.NoteLocks(locked, needs.usesRows && slices.ContainsFunc(needs.locks, func(l tablelock.Lock) bool { return l.Mode == tablelock.RowExclusive }))
 }

@@ -29,6 +29,7 @@ type Scan struct {
 	Search *Search // nil unless inverted indexes narrow it
 
 	Columns []int      // those that the caller reads; the others are undefined
+	User    ColumnUser // nil unless it only passes some of those on to the row's next version
 	Filter  *expr.Expr // nil passes every row
 
 	// Ordered asks for the index's order, which is that of its key columns and
@@ -240,6 +241,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 		s.txn.noteScan(s.schema, scan.Table, scan.Index)
 		if !s.txn.autocommit {
 			s.txn.used.noteRead(s.schema, scan.Table.ID, s.snapshot)
+			s.noteColumnsRead(scan)
 		}
 	}
 	if p.index.Primary {

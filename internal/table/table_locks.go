@@ -19,8 +19,11 @@ func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 	if !t.KeepsSnapshot() {
 		return nil
 	}
-	if written, err := t.db.isWrittenSince(ctx, table, t.snapshot); !written || err != nil {
+	if written, err := t.db.isWrittenSince(ctx, table, t.snapshot); err != nil {
 		return err
+	} else if !written {
+		t.used.noteUnwritten(table.ID, t.snapshot)
+		return nil
 	}
 	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q was written between the transaction's snapshot and its lock", table.Name).
 		WithHint("Use READ COMMITTED, or begin the transaction with LOCK TABLE.")

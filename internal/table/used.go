@@ -16,6 +16,8 @@ import (
 type usedDefinitions struct {
 	scanned           []scanned        // see serial.go
 	tablesRead        []tableRead      // see noteRead
+	fences            []fence          // see fence.go
+	wroteAt           base.Timestamp   // likewise: the snapshot of its last statement that writes
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
@@ -30,14 +32,22 @@ type usedDefinitions struct {
 // A tableRead is a table as others knew it when a block first read it, and the oldest snapshot at which it has.
 type tableRead struct {
 	*catalog.Table
-	at base.Timestamp
+	at       base.Timestamp
+	unfenced columnBits // those that it has read without a fence
+}
+
+func (u *usedDefinitions) readOf(id catalog.TableID) *tableRead {
+	if i := slices.IndexFunc(u.tablesRead, func(read tableRead) bool { return read.ID == id }); i >= 0 {
+		return &u.tablesRead[i]
+	}
+	return nil
 }
 
 func (u *usedDefinitions) noteRead(schema *catalog.Schema, id catalog.TableID, at base.Timestamp) {
-	if i := slices.IndexFunc(u.tablesRead, func(read tableRead) bool { return read.ID == id }); i >= 0 {
-		u.tablesRead[i].at = min(u.tablesRead[i].at, at) // a cursor may have an earlier one
+	if read := u.readOf(id); read != nil {
+		read.at = min(read.at, at) // a cursor may have an earlier one
 	} else if shared := schema.Published().TableByID(id); shared != nil {
-		u.tablesRead = append(u.tablesRead, tableRead{shared, at})
+		u.tablesRead = append(u.tablesRead, tableRead{Table: shared, at: at})
 	}
 }
 

@@ -86,6 +86,47 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 			f.want(c.rest, testcluster.Code(f.admin.Try(c.rest)), c.want)
 		})
 	}
+	const archive, recopy, retry = "INSERT INTO log SELECT v FROM t", "INSERT INTO log SELECT id + v FROM t", pgerr.SerializationFailure
+	copyAndDiscard := func(before, write, rest string, want pgerr.Code) {
+		run("CREATE TABLE child (id int REFERENCES t); COMMIT; "+before, func(f *fixture, other *testcluster.Conn) {
+			other.Do(write)
+			f.want(write+", and then "+rest, testcluster.Code(f.admin.Try(rest+"; COMMIT")), want)
+		})
+	}
+	for _, c := range []struct { // an earlier statement locks the table
+		before, rest string
+		want         pgerr.Code
+	}{
+		{archive, "DROP TABLE child; DROP TABLE t", retry},
+		{archive, "LOCK t; TRUNCATE t CASCADE", retry},
+		{archive, "ALTER TABLE t RENAME TO old; CREATE TABLE t (id int)", retry},
+		{archive, "ALTER TABLE t RENAME v TO old; ALTER TABLE t ADD v text", retry},
+		{archive, "ALTER TABLE t ADD w int; UPDATE t SET w = 0; ALTER TABLE t DROP v", retry},
+		{archive, "ALTER TABLE t ADD w float DEFAULT random(); ALTER TABLE t DROP v", retry},
+		{archive, "LOCK t; DELETE FROM t RETURNING id; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; TABLE t; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; INSERT INTO log SELECT count(*) FROM t; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; " + recopy + " WHERE id = 1; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; SAVEPOINT s; " + recopy + "; ROLLBACK TO s; DROP TABLE t CASCADE", retry},
+		{"TABLE t", "DROP TABLE child; INSERT INTO log VALUES (1); DROP TABLE t", retry},
+		{"SAVEPOINT s; LOCK t; TABLE t; ROLLBACK TO s; INSERT INTO log VALUES (1)", "LOCK t; DROP TABLE t CASCADE", retry},
+
+		{archive, "LOCK t; " + recopy + "; SAVEPOINT s; " + recopy + "; ROLLBACK TO s; DROP TABLE t CASCADE", ""},
+		{archive, "LOCK t; TABLE t; INSERT INTO log VALUES (1); DROP TABLE t CASCADE", ""},
+		{"INSERT INTO log SELECT count(*) FROM t", "LOCK t; " + archive + " WHERE v > 0; TRUNCATE t CASCADE", ""},
+		{archive, "LOCK t; WITH moved AS (DELETE FROM t RETURNING v) INSERT INTO log TABLE moved; TRUNCATE t CASCADE", ""},
+		{"UPDATE t SET v = v + 1", "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v", ""},
+		{"TABLE t LIMIT 1", "ALTER TABLE t ADD w int; UPDATE t SET w = v WHERE v > 0; ALTER TABLE t DROP v", ""},
+	} {
+		copyAndDiscard("BEGIN; "+c.before, insert, c.rest, c.want)
+	}
+	for _, rest := range []string{"DROP TABLE child; DROP TABLE t", "LOCK t; " + recopy + "; TRUNCATE t CASCADE"} {
+		copyAndDiscard(repeatable+archive, insert, rest, retry)
+		copyAndDiscard(repeatable+archive, "TABLE t", rest, "")
+	}
+	copyAndDiscard("BEGIN; "+archive, "TABLE t", "DROP TABLE child; DROP TABLE t", "")
+	copyAndDiscard("BEGIN; "+archive, "UPDATE t SET v = 2", "ALTER TABLE t ADD w float DEFAULT random(); ALTER TABLE t DROP v", retry)
+	copyAndDiscard(serializable+archive, insert, "LOCK t; DROP TABLE t CASCADE", retry)
 	for _, step := range []string{"CREATE INDEX ON t (v, id)", "ALTER TABLE t ADD w int", "LOCK t", "TRUNCATE t"} {
 		run("BEGIN; TABLE t", func(f *fixture, other *testcluster.Conn) { // a TRUNCATE that waits for the block is not in its way
 			truncated := f.startWaiting(other, "BEGIN; TRUNCATE t; COMMIT")

@@ -42,6 +42,19 @@ func (s *Schema) Discards(id TableID) bool {
 	return old != nil && (t == nil || s.Truncates(id) || s.passesName(old, t) || changesColumn(old, t, func(was, is *Column) bool { return is.Dropped }))
 }
 
+// DiscardsColumn is Discards for one column of the published table.
+func (s *Schema) DiscardsColumn(id TableID, slot int) bool {
+	old, t := s.writable(id), s.tables[id]
+	if old == nil || slot >= len(old.Columns) || old.Columns[slot].Hidden {
+		return false
+	}
+	if heir := s.Object(old.FullName()); t == nil || s.Truncates(id) || heir != nil && heir.ID != id {
+		return true
+	}
+	heir, named := t.Column(old.Columns[slot].Name)
+	return t.Columns[slot].Dropped || named && heir != slot
+}
+
 // Renames reports whether the table stays, and has lost its name or a column's.
 func (s *Schema) Renames(id TableID) bool {
 	old, t := s.writable(id), s.tables[id]

@@ -316,7 +316,7 @@ func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {
 	case *plan.Insert:
 		return x.insert(node)
 	case *plan.Modify:
-		return x.modify(node)
+		return x.openModify(node)
 	case *plan.ModifyJoined:
 		return x.modifyJoined(node)
 	case *plan.Explain:
