@@ -19,7 +19,8 @@ const (
 )
 
 // A write in the middle of a block must end as it would before the block, or after it. Where PostgreSQL
-// takes its lock too late for that, it may also end as it does there. Only a block with a snapshot may fail for it.
+// takes its lock too late for that, it may also end as it does there. Only a block with a snapshot may fail for it,
+// and one must that discards a table whose copy lacks the write.
 func TestAWriteComesBeforeABlockOrAfterIt(t *testing.T) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/writes_in_blocks.txt")
@@ -60,6 +61,12 @@ func (r blockRace) check(text string) {
 	ended := r.migrator.Try(end)
 	r.migrator.Do("ROLLBACK")
 	got := r.outcome(ended, <-written)
+	if want, ok := c["only"]; ok {
+		if got != want {
+			r.Errorf("%s\ngot %s", text, got)
+		}
+		return
+	}
 
 	reset()
 	r.migrator.Do(begin + "; " + end)
