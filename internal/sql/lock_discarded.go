@@ -68,8 +68,11 @@ func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
 // checkCopies follows DDL in a block that had locked so many tables before it, and had the earlier private schema, or nil.
 // If the block has written, it may have copied what the statement discards. A write before the lock would have missed that copy.
 func (b *txnBlock) checkCopies(ctx context.Context, held int, earlier *catalog.Schema) error {
-	if b.txn == nil || !b.txn.HasDDL() || !b.locks.HasRunAWrite() {
+	if b.privateSchema() == nil {
 		return nil
+	}
+	if err := b.txn.CheckSentWhole(); err != nil || !b.locks.HasRunAWrite() {
+		return err
 	}
 	return b.txn.CheckCopiesOf(ctx, b.locks.Fenced(), held, earlier)
 }

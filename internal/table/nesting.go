@@ -24,6 +24,8 @@ type nesting struct {
 	spans       []positions // of the writes of the statements that have interrupted others, in order
 	triggers    Triggers    // of the statement that is running
 	checked     int         // likewise: the position up to which CheckInserted has looked
+
+	wasAutocommit bool // before AllowNesting
 }
 
 // positions are those of some writes, without the last.
@@ -65,7 +67,7 @@ func IsConcurrentUpdate(err error) bool { return errors.Is(err, errConcurrentUpd
 // AllowNesting comes before a statement that may be interrupted. Its transaction may then have several, whatever Begin was told.
 func (t *Txn) AllowNesting() {
 	if t.autocommit {
-		t.autocommit = false
+		t.autocommit, t.nesting.wasAutocommit = false, true
 		t.kv.SetInteractive()
 	}
 }

@@ -18,6 +18,7 @@ type usedDefinitions struct {
 	tablesRead        []tableRead      // see noteRead
 	fences            []fence          // see fence.go
 	wroteAt           base.Timestamp   // likewise: the snapshot of its last statement that writes
+	sentInPart        []*catalog.Table // see partial.go
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite

@@ -1,12 +1,10 @@
 package routines
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -72,24 +70,53 @@ func TestACopiedRowKeepsANewOrWiderColumn(t *testing.T) {
 	}
 }
 
-// A client that stores such a row elsewhere loses the value.
-func TestKnownBugAClientIsSentARowWithoutItsNewColumn(t *testing.T) {
+// A client that moved such a row would lose the value.
+func TestAClientMovesNoRowWithoutItsNewColumn(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
 	migrator, holder, client := node.Connect(), node.Connect(), node.Connect()
-	migrator.Do(`CREATE TABLE gate (); CREATE FUNCTION pause() RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM gate';
-		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)
-	holder.Do("BEGIN; LOCK gate")
-	waits := node.Point("tablelock.wait")
-	before := waits.Hits()
-	done := client.Go("BEGIN; SELECT * FROM t WHERE pause() FOR SHARE; DELETE FROM t; COMMIT")
-	waits.AwaitHits(before + 1)
-	migrator.Do("ALTER TABLE t ADD note text")
-	migrator.Do("UPDATE t SET note = 'paid'")
-	holder.Do("ROLLBACK")
-	var bug error
-	if err := <-done; err == nil {
-		bug = errors.New("the client has deleted a row of which SELECT * had shown only a part")
+	migrator.Do("CREATE TABLE gate (); CREATE FUNCTION pause() RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM gate'")
+	const (
+		share   = "SELECT * FROM t WHERE pause() FOR SHARE"
+		update  = "UPDATE t SET n = n WHERE pause() RETURNING *"
+		upsert  = "INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING *"
+		sawNote = "SELECT 1 / strpos(current_setting('app.row'), 'paid')"
+		retry   = pgerr.SerializationFailure
+	)
+	for i, c := range []struct {
+		read, then string
+		code       pgerr.Code
+	}{
+		{"BEGIN; " + share, "DELETE FROM t", retry},
+		{"BEGIN; SELECT t.* FROM t, u WHERE pause() FOR NO KEY UPDATE OF t", "UPDATE u SET n = 1", retry},
+		{"BEGIN; " + update, "INSERT INTO u VALUES (2, 1)", retry},
+		{"BEGIN; " + upsert, "DELETE FROM t", retry},
+		{"BEGIN; SAVEPOINT s; " + share + "; ROLLBACK TO s", "TRUNCATE t", retry},
+
+		{"BEGIN; " + share, "UPDATE t SET n = 2; TABLE u; COMMIT", ""},
+		{"BEGIN; SELECT id FROM t WHERE pause() FOR SHARE", "DELETE FROM t; COMMIT", ""},
+		{"BEGIN; UPDATE t SET n = n WHERE pause()", "INSERT INTO u VALUES (2, 1); COMMIT", ""},
+		// By themselves these are run again.
+		{"SELECT set_config('app.row', to_json(t)::text, false) FROM (" + share + ") t", sawNote, ""},
+		{update + ", set_config('app.row', to_json(t)::text, false)", sawNote, ""},
+	} {
+		path := fmt.Sprintf("SET search_path = s%d, public; SET app.row = ''", i)
+		migrator.Do(fmt.Sprintf("CREATE SCHEMA s%d; %s", i, path))
+		migrator.Do("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1); CREATE TABLE u AS TABLE t")
+		client.Do(path)
+		holder.Do("BEGIN; LOCK gate")
+		waits := node.Point("tablelock.wait")
+		before := waits.Hits()
+		done := client.Go(c.read)
+		waits.AwaitHits(before + 1)
+		migrator.Do("ALTER TABLE t ADD note text")
+		migrator.Do("UPDATE t SET note = 'paid'")
+		holder.Do("ROLLBACK")
+		if err := <-done; err != nil {
+			t.Errorf("%s gave %v", c.read, err)
+		} else if err := client.Try(c.then); testcluster.Code(err) != c.code {
+			t.Errorf("after %s, %s gave %v", c.read, c.then, err)
+		}
+		client.Do("ROLLBACK")
 	}
-	knownbug.Expect(t, bug)
 }

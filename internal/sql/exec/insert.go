@@ -127,8 +127,8 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	if ok, err := conflict.Where.Holds(&in.x.Env, both); !ok || err != nil {
 		return nil, err
 	}
-	if in.x.Statement.IsPartial(t, old.Ref) && in.x.upsertMayCopy(t) {
-		return nil, errColumnAdded(t)
+	if err := in.x.checkUpsertWhole(t, old.Ref); err != nil {
+		return nil, err
 	}
 	return in.x.update(t, old, conflict.Set, both, in.row)
 }

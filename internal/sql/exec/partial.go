@@ -11,8 +11,46 @@ import (
 
 // checkWhole is given a locked row of which the statement reads every column that it knows. It fails if the row has more, and may be stored elsewhere.
 func (x *Execution) checkWhole(t *catalog.Table, row table.Ref) error {
-	if x.Statement.IsPartial(t, row) && x.mayCopy(t) {
+	if !x.Statement.IsPartial(t, row) {
+		return nil
+	}
+	return x.admitPartial(t, x.mayCopy(t), x.top().returns)
+}
+
+// checkUpsertWhole is checkWhole for a row that ON CONFLICT updates.
+func (x *Execution) checkUpsertWhole(t *catalog.Table, row table.Ref) error {
+	if !x.Statement.IsPartial(t, row) {
+		return nil
+	}
+	x = x.top()
+	visible := 0
+	for _, column := range t.Columns {
+		if !column.Hidden {
+			visible++
+		}
+	}
+	returnsAll := len(x.columns) >= visible
+	return x.admitPartial(t, x.InRoutine && returnsAll || x.passesOn(t), returnsAll)
+}
+
+// admitPartial judges a row that has more columns than the statement knows. Most clients that are sent one only look
+// at it, so a block goes on until checkNotMoving. A statement by itself is run again, since its client's next is out of sight.
+func (x *Execution) admitPartial(t *catalog.Table, copied, sent bool) error {
+	if copied || sent && x.Statement.IsWholeTransaction() {
 		return errColumnAdded(t)
+	}
+	if sent {
+		x.Statement.NoteSentInPart(t)
+	}
+	return nil
+}
+
+// checkNotMoving fails a statement that may store or delete a row of which the client has been sent a part.
+func (x *Execution) checkNotMoving() error {
+	for _, t := range x.Statement.SentInPart() {
+		if x.passesOn(t) || slices.ContainsFunc(x.plan.Uses, func(use logical.Use) bool { return use.Access&(logical.Inserts|logical.Deletes) != 0 }) {
+			return table.ErrSentInPart(t)
+		}
 	}
 	return nil
 }
@@ -25,18 +63,6 @@ func errColumnAdded(t *catalog.Table) error {
 func (x *Execution) mayCopy(t *catalog.Table) bool {
 	x = x.top()
 	return x.InRoutine || x.passesOn(t) || slices.ContainsFunc(x.plan.Uses, func(use logical.Use) bool { return use.Access&logical.Inserts != 0 })
-}
-
-// upsertMayCopy is mayCopy for the rows that ON CONFLICT updates.
-func (x *Execution) upsertMayCopy(t *catalog.Table) bool {
-	x = x.top()
-	visible := 0
-	for _, column := range t.Columns {
-		if !column.Hidden {
-			visible++
-		}
-	}
-	return x.InRoutine && len(x.columns) >= visible || x.passesOn(t)
 }
 
 // passesOn reports whether the statement stores values in another table than t, or calls a routine that takes a row of t.
