@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -27,6 +29,19 @@ func (s *Session) lockDiscarded(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// controlBlock runs a statement such as BEGIN. If that keeps open what its query has done so far, the locks that
+// were left out because the query would end it are taken now. A failure rolls it back, as that of the DDL would have.
+func (s *Session) controlBlock(ctx context.Context, statement *pg.TransactionStmt) (command string, err error) {
+	was := s.block.kind
+	if command, err = s.block.control(ctx, statement); err != nil || was != implicit || s.block.kind != explicit {
+		return command, err
+	}
+	if err = s.lockDiscarded(ctx); err != nil {
+		s.block.kind = implicit
+	}
+	return command, err
 }
 
 // lockAhead takes the lock of a block's TRUNCATE before that becomes due. To wait with the due lock

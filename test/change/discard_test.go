@@ -29,7 +29,7 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 	}
 	for _, block := range []string{
 		"BEGIN; TRUNCATE t", repeatable + "TABLE t; TRUNCATE t", serializable + "TRUNCATE t", "BEGIN; DROP TABLE t; CREATE TABLE t (id int)",
-		"BEGIN; TRUNCATE t; SAVEPOINT s; TABLE t; ROLLBACK TO s",
+		"BEGIN; TRUNCATE t; SAVEPOINT s; TABLE t; ROLLBACK TO s", "DROP TABLE t; CREATE TABLE t (id int); BEGIN",
 		"BEGIN; DROP SCHEMA @ CASCADE; CREATE SCHEMA @; CREATE TABLE t (id int)",
 	} {
 		run(block, func(f *fixture, other *testcluster.Conn) {
@@ -50,6 +50,12 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 			f.admin.Do("INSERT INTO log VALUES (1); COMMIT")
 		})
 	}
+	run("SET lock_timeout = 10", func(f *fixture, other *testcluster.Conn) { // a BEGIN that cannot lock leaves no block open
+		other.Do("BEGIN; " + insert)
+		f.admin.Fails(pgerr.LockNotAvailable, "DROP TABLE t; CREATE TABLE t (id int); BEGIN")
+		other.Do("COMMIT")
+		f.wantRows("SELECT id FROM t ORDER BY id", "1 2")
+	})
 	for _, block := range []string{ // these keep no writer of t out
 		"BEGIN; CREATE INDEX ON t (v, id); TRUNCATE log", "BEGIN; TABLE log; DROP TABLE log; CREATE INDEX ON t (v, id)",
 		"BEGIN; TABLE t; DROP INDEX by_v CASCADE; ALTER TABLE t ADD w int", "BEGIN; ALTER TABLE t ADD w int; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s",
