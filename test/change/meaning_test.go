@@ -188,6 +188,7 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
 		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
+		{"BEGIN; ALTER TABLE t DROP v", "UPDATE t SET v = 2", "ALTER TABLE t ADD v int; COMMIT", "SELECT count(*) FROM t WHERE v IS NULL"},
 		{"BEGIN; UPDATE t SET v = DEFAULT", "ALTER TABLE t ALTER v SET DEFAULT 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)

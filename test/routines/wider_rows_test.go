@@ -1,10 +1,12 @@
 package routines
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -119,4 +121,26 @@ func TestAClientMovesNoRowWithoutItsNewColumn(t *testing.T) {
 		}
 		client.Do("ROLLBACK")
 	}
+}
+
+// A client that moves such a row in a later transaction loses the value.
+func TestKnownBugAClientIsSentARowWithoutItsNewColumn(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	migrator, holder, client := node.Connect(), node.Connect(), node.Connect()
+	migrator.Do(`CREATE TABLE gate (); CREATE FUNCTION pause() RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM gate';
+		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)
+	holder.Do("BEGIN; LOCK gate")
+	waits := node.Point("tablelock.wait")
+	before := waits.Hits()
+	done := client.Go("BEGIN; UPDATE t SET id = id WHERE pause() RETURNING *; COMMIT; DELETE FROM t")
+	waits.AwaitHits(before + 1)
+	migrator.Do("ALTER TABLE t ADD note text")
+	migrator.Do("UPDATE t SET note = 'paid'")
+	holder.Do("ROLLBACK")
+	var bug error
+	if err := <-done; err == nil {
+		bug = errors.New("the client has deleted a row of which RETURNING * had shown only a part")
+	}
+	knownbug.Expect(t, bug)
 }
