@@ -7,8 +7,8 @@ A reading of the last release's manual found a promise that the table locks had 
 
 If the block has written, a statement that both locks and discards a table now scans it for a write since the block's first read. Higher levels had that check already.
 
-We did not check every read from before a lock, as the last release did. That would fail a migration that looks at a busy table and then alters, backfills and drops a column, which is safe. So a copy that is followed by other DDL on its table, or that only the client holds, is as in PostgreSQL, and the changelog says so.
-The check is also left out if the block's own job has filled the rows, and it misses a deletion if the read is older than the retention.
+We did not check every read from before a lock, as the last release did. That would fail a migration that looks at a busy table and then alters, backfills and drops a column, which is safe. So a copy that only the client holds is as in PostgreSQL, and the changelog says so. [3300](3300-judge-a-copy-by-its-columns.md) covers a table that an earlier statement has locked, or whose rows the block's own job has filled.
+The check misses a deletion if the read is older than the retention.
 
 The cost is two scans under the lock, and 40001 for a block whose writes were no copy.
 

@@ -14,6 +14,6 @@ A `%ROWTYPE` variable takes the new columns. Any other assignment that would dro
 
 **The cost.** The rules err toward 40001. An upsert in a `WITH` that feeds another table gets it even if it returns only its key.
 
-**Not covered.** A client that itself copies what `FOR SHARE` or `UPDATE ... RETURNING *` has sent it gets no error. The node cannot tell it from one that only reads.
+**Not covered.** A client that itself copies what `FOR SHARE` or `UPDATE ... RETURNING *` has sent it: see [3303](3303-a-client-moved-a-part-of-a-row.md).
 
 **The test** is `TestACopiedRowKeepsANewOrWiderColumn`. Its first form widened a `numeric`, which got 40001 even without the fix.
