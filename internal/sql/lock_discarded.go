@@ -35,7 +35,8 @@ func (s *Session) lockDiscarded(ctx context.Context) error {
 // were left out because the query would end it are taken now. A failure rolls it back, as that of the DDL would have.
 func (s *Session) controlBlock(ctx context.Context, statement *pg.TransactionStmt) (command string, err error) {
 	was := s.block.kind
-	if command, err = s.block.control(ctx, statement); err != nil || was != implicit || s.block.kind != explicit {
+	command, err = s.block.control(ctx, statement)
+	if err != nil || was != implicit || s.block.kind != explicit {
 		return command, err
 	}
 	if err = s.lockDiscarded(ctx); err != nil {

@@ -40,7 +40,7 @@ func (scan *Scan) usedColumns() []int {
 // columnBits is a set of slots, in which the last bit stands for all that have none of their own.
 type columnBits uint64
 
-const allColumns = ^columnBits(0)
+const everyColumn = ^columnBits(0)
 
 func bitOf(slot int) columnBits { return 1 << min(slot, 63) }
 
@@ -97,7 +97,7 @@ func (t *Txn) KeepLocks(locked []catalog.TableID) {
 		f := &u.fences[i]
 		f.reads = slices.DeleteFunc(f.reads, func(read fencedRead) bool { return read.stored && read.position >= t.buffer.Len() })
 		if read := u.readOf(f.table); read != nil && !slices.Contains(locked, f.table) {
-			read.unfenced = allColumns // the client does not forget what it has read
+			read.unfenced = everyColumn // the client does not forget what it has read
 		}
 	}
 	u.fences = slices.DeleteFunc(u.fences, func(f fence) bool { return !slices.Contains(locked, f.table) })
@@ -115,7 +115,7 @@ func (s *Statement) noteColumnsRead(scan *Scan) {
 			f.add(fencedRead{slot, allRows, s.snapshot <= u.wroteAt, s.start})
 		}
 	case scan.whole() && s.Fires(scan.Table):
-		read.unfenced = allColumns
+		read.unfenced = everyColumn
 	default:
 		for _, slot := range scan.usedColumns() {
 			read.unfenced |= bitOf(slot)
