@@ -50,9 +50,9 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 			f.admin.Do("INSERT INTO log VALUES (1); COMMIT")
 		})
 	}
-	run("SET lock_timeout = 10", func(f *fixture, other *testcluster.Conn) { // a BEGIN that cannot lock leaves no block open
+	run("TABLE t", func(f *fixture, other *testcluster.Conn) { // a BEGIN that cannot lock leaves no block open
 		other.Do("BEGIN; " + insert)
-		f.admin.Fails(pgerr.LockNotAvailable, "DROP TABLE t; CREATE TABLE t (id int); BEGIN")
+		f.admin.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 10; DROP TABLE t; CREATE TABLE t (id int); BEGIN")
 		other.Do("COMMIT")
 		f.wantRows("SELECT id FROM t ORDER BY id", "1 2")
 	})
