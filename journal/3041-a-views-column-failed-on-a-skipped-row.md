@@ -16,6 +16,6 @@ Our first version took cubic time in the depth: a second for 100 nested left joi
 
 **Cost.** As in PostgreSQL, such a column is computed once for each use and each joined row, and a join carries its inputs, which may be wider.
 
-**Still open.** A column with a subquery or a user's function that is not inlined stays where it is. The planner never copies those, since each call can cost round trips (`TestKnownBugSomeAnswersDifferFromPostgres`).
+A column with a subquery or a user's function that is not inlined stayed where it was, until [3324](3324-costly-columns-move-too.md).
 
 **Test.** `test/sql/testdata/portable/guards_of_views`.

@@ -58,11 +58,17 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 	if err := x.reserveKeys(s.request.Ranges); err != nil {
 		return nil, err
 	}
-	if node.Search == nil && x.mayWriteInSubquery(node.Filter) {
+	early := node.Filter
+	if x.mayWriteInSubquery(early) {
 		s.filterLate(node)
-		return s, nil
+		if node.Search == nil {
+			return s, nil
+		}
+		early = expr.NewAnd(slices.DeleteFunc(slices.Clone(early.Conjuncts()), func(e *expr.Expr) bool {
+			return x.mayWriteInSubquery(e) && !slices.ContainsFunc(node.Search.Conditions, e.Equal)
+		})...)
 	}
-	if s.request.Filter, err = node.Filter.Fold(&x.Env); err != nil {
+	if s.request.Filter, err = early.Fold(&x.Env); err != nil {
 		return s, s.putOff(node, err, true)
 	}
 	if filter := s.request.Filter; filter != nil && filter.Op == expr.Const {
@@ -109,11 +115,11 @@ func (s *scanner) filterLate(node *plan.Scan) {
 	s.late, s.request.Columns, s.node = node.Where, slices.Compact(columns), nil
 }
 
-// mayWriteInSubquery reports whether to fold a filter could run a volatile routine that no row needs.
+// mayWriteInSubquery reports whether to fold a filter could run a subquery that changes something, and that no row needs.
 func (x *Execution) mayWriteInSubquery(filter *expr.Expr) bool {
 	top := x.top().plan
-	return len(top.Routines) > 0 && len(filter.Columns()) > 0 &&
-		filter.Contains(func(e *expr.Expr) bool { return e.Op == expr.Subquery && top.Subplans[e.Index].Of.HasEffects })
+	return top.HasEffects && filter.Contains(func(e *expr.Expr) bool { return e.Op == expr.Subquery && top.Subplans[e.Index].Of.Changes }) &&
+		len(filter.Columns()) > 0
 }
 
 func isCausedByValue(err error) bool {

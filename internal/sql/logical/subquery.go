@@ -32,6 +32,7 @@ type Subquery struct {
 	Result
 	Free                            []int
 	Volatile, HasEffects, NeedsTime bool   // as in its Description
+	Changes                         bool   // it may change something, such as a sequence
 	CTEs                            []*CTE // that it names
 
 	// Test reads a row that has the values to compare, and then the subquery's columns.
@@ -146,6 +147,7 @@ func existence(node Node) Node {
 func (b *Builder) addSubquery(sub *Subquery, t datum.Type, compared []*expr.Expr) *expr.Expr {
 	d := Describe(sub.Node)
 	sub.Free, sub.Volatile, sub.HasEffects, sub.NeedsTime = d.Free, d.Volatile, d.HasEffects, d.NeedsTime
+	sub.Changes = b.mayChange(sub.Node)
 	b.Subqueries = append(b.Subqueries, sub)
 	f := &expr.Func{Name: fmt.Sprint("SubPlan ", len(b.Subqueries)), Volatility: expr.Stable}
 	if d.Volatile && len(d.Free) > 0 { // one that is not correlated runs only once
@@ -154,13 +156,30 @@ func (b *Builder) addSubquery(sub *Subquery, t datum.Type, compared []*expr.Expr
 	return &expr.Expr{Op: expr.Subquery, Type: t, Index: len(b.Subqueries) - 1, Func: f, Args: append(compared, b.columns(d.Free)...)}
 }
 
+// mayChange reports whether a tree, or a subquery in it, has a volatile call that does more than read the clock, chance or the session.
+func (b *Builder) mayChange(node Node) bool {
+	changes := func(e *expr.Expr) bool {
+		if e.Op != expr.Call {
+			return e.Op == expr.Subquery && b.Subqueries[e.Index].Changes
+		}
+		name := e.Func.Name
+		onlyReads := e.Func.ReadsSetting() || name == "currval" || name == "lastval" || name != "nextval" && expr.Builtins(name) != nil
+		return e.Func.Volatility == expr.Volatile && !onlyReads
+	}
+	if function, ok := node.(*Function); ok && slices.ContainsFunc(function.Calls, func(call Call) bool { return call.Volatile }) {
+		return true
+	}
+	inputs, exprs, _ := node.parts()
+	return slices.ContainsFunc(exprs, func(e *expr.Expr) bool { return e.Contains(changes) }) || slices.ContainsFunc(inputs, b.mayChange)
+}
+
 // OnDemand implements bind.Queries. A volatile subquery is not folded into a constant when a scan begins. It still runs only once.
 func (b *Builder) OnDemand(e *expr.Expr) {
 	if len(b.Subqueries) == 0 {
 		return
 	}
 	e.Walk(func(part *expr.Expr) bool {
-		if part.Op == expr.Subquery && b.Subqueries[part.Index].HasEffects {
+		if part.Op == expr.Subquery && (b.Subqueries[part.Index].HasEffects || b.Subqueries[part.Index].Changes) {
 			part.Func.Volatility = expr.Volatile
 		}
 		return true

@@ -146,6 +146,8 @@ type planner struct {
 	binder        bind.Binder
 	plan          Plan
 	subqueries    []*logical.Subquery
+	root          logical.Node
+	tested        map[int]bool // see isTested
 	hasWith       bool
 	keepsSettings bool // the statement calls nothing that could change one
 
@@ -306,6 +308,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
 	}
+	p.root = result.Node
 	_, p.hasWith = result.Node.(*logical.With)
 	root := p.result(result).node
 	p.checkReturning(root, result)

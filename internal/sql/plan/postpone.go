@@ -21,12 +21,13 @@ type postponer struct {
 type setting struct {
 	nullable bool           // an outer join may put NULLs in its place
 	readers  []logical.Node // the items that may be lateral to it
+	locked   bool           // its rows are checked again after a wait for a lock
 }
 
 // postponed returns a FROM clause without those columns, and their definitions, which it must be possible to put into some readers.
 func (p *planner) postponed(from logical.Node, readers []*expr.Expr) (logical.Node, substitution) {
 	x := postponer{planner: p}
-	if node := x.from(from, setting{}); len(x.definitions) > 0 && !x.tooLarge && every(readers, x.definitions.allows) {
+	if node := x.from(from, setting{}); len(x.definitions) > 0 && !x.tooLarge && every(readers, x.definitions.fits) {
 		return node, x.definitions
 	}
 	return from, nil
@@ -85,10 +86,22 @@ func (x *postponer) from(node logical.Node, s setting) logical.Node {
 			return &window
 		}
 	case *logical.Join:
-		left := x.from(node.Left, setting{s.nullable || node.Kind == logical.FullJoin, append(s.readers, node.Right)})
-		right := x.from(node.Right, setting{s.nullable || node.Kind != logical.InnerJoin, s.readers})
+		left := x.from(node.Left, setting{s.nullable || node.Kind == logical.FullJoin, append(s.readers, node.Right), s.locked})
+		right := x.from(node.Right, setting{s.nullable || node.Kind != logical.InnerJoin, s.readers, s.locked})
 		if left != node.Left || right != node.Right {
 			return &logical.Join{Kind: node.Kind, Left: left, Right: right, On: x.apply(node.On)}
+		}
+	case *logical.Lock:
+		if input := x.from(node.Input, setting{locked: true}); input != node.Input {
+			return &logical.Lock{Input: input, Targets: node.Targets}
+		}
+	case *logical.Modify:
+		if input := x.from(node.Input, setting{locked: true}); input != node.Input {
+			modify := &logical.Modify{Input: input, Target: node.Target, Set: slices.Clone(node.Set)}
+			for i, assignment := range node.Set {
+				modify.Set[i].Value = x.apply(assignment.Value)
+			}
+			return modify
 		}
 	case *logical.CTEScan:
 		if _, isPlain := node.CTE.Node.(*logical.Project); isPlain && node.CTE.Inline {
@@ -106,7 +119,7 @@ func (x *postponer) from(node logical.Node, s setting) logical.Node {
 }
 
 func (x *postponer) apply(e *expr.Expr) *expr.Expr {
-	x.tooLarge = x.tooLarge || !x.definitions.allows(e)
+	x.tooLarge = x.tooLarge || !x.definitions.fits(e)
 	if x.tooLarge {
 		return e
 	}
@@ -115,23 +128,25 @@ func (x *postponer) apply(e *expr.Expr) *expr.Expr {
 
 func (x *postponer) selectList(node *logical.Project, s setting) *logical.Project {
 	x.fail(x.Env.Step(len(node.Exprs) * conditionWork))
-	if x.err != nil {
+	if x.err != nil || s.locked && len(logical.Describe(node).Free) > 0 { // a lateral one has rules of its own: see recheck
 		return node
 	}
 	merged, rest, passed := x.mergeIntoProject(node), &logical.Project{}, substitution{}
 	if !slices.ContainsFunc(merged.Exprs, (*expr.Expr).MayFail) {
 		return node
 	}
-	own, lateral := logical.Describe(merged.Input).Defines, []int(nil)
+	own, lateral, movesAny := logical.Describe(merged.Input).Defines, []int(nil), false
 	for _, reader := range s.readers {
 		lateral = append(lateral, logical.Describe(reader).Free...)
 	}
 	for i, e := range merged.Exprs {
 		id := merged.IDs[i]
-		if !e.MayFail() || !runsOnShards(e) || !readsAny(e, own) || slices.Contains(lateral, id) || s.nullable && !passesNulls(e, own) {
+		moves := e.MayFail() && readsAny(e, own) && !slices.Contains(lateral, id) && (!s.nullable || passesNulls(e, own))
+		if !moves || !runsOnShards(e) && !x.movesCostly(id, e) {
 			rest.IDs, rest.Exprs = append(rest.IDs, id), append(rest.Exprs, e)
 			continue
 		}
+		e = x.leavingSubqueries(e, own, rest)
 		for _, source := range e.Columns() {
 			if own[source] && passed[source] == nil {
 				column := x.binder.Columns[source]
@@ -142,13 +157,67 @@ func (x *postponer) selectList(node *logical.Project, s setting) *logical.Projec
 		if x.definitions == nil {
 			x.definitions = substitution{}
 		}
-		x.definitions[id] = passed.apply(e)
+		x.definitions[id], movesAny = passed.apply(e), true
 	}
-	if len(passed) == 0 {
+	if !movesAny {
 		return node
 	}
 	rest.Input = merged.Input
 	return rest
+}
+
+// movesCostly judges a column that only the gateway can compute. No condition can sink through that, so it stays beneath any that tests it.
+func (x *postponer) movesCostly(id int, e *expr.Expr) bool {
+	mustStay := func(part *expr.Expr) bool {
+		return part.Op == expr.Subquery && (x.subqueries[part.Index].Volatile || x.subqueries[part.Index].Changes)
+	}
+	if !x.isMovable(e) || e.Contains(mustStay) || x.isTested(id) {
+		return false
+	}
+	return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		if x.isBetterLeft(part) {
+			return expr.NewColumn(0, part.Type)
+		}
+		return nil
+	}).MayFail()
+}
+
+// isTested reports whether a condition of the statement depends on a column, and not only in a branch of a CASE.
+func (p *planner) isTested(id int) bool {
+	if p.tested == nil {
+		p.tested = logical.TestedColumns(p.root, p.subqueries)
+	}
+	return p.tested[id]
+}
+
+// isBetterLeft recognizes a correlated subquery that cannot fail, or that its own select list can make a join.
+func (p *planner) isBetterLeft(e *expr.Expr) bool {
+	if e.Op != expr.Subquery || len(e.Args) == 0 || !every(e.Args, isColumn) {
+		return false
+	}
+	if sub := p.subqueries[e.Index]; !logical.MayFail(sub.Node) && (sub.Kind != logical.Scalar || logical.HasOneRowAtMost(sub.Node)) {
+		return true
+	}
+	join, _ := p.scalarJoin(e)
+	return join != nil
+}
+
+// leavingSubqueries makes such subqueries columns of rest, unless a CASE in e might spare them.
+func (x *postponer) leavingSubqueries(e *expr.Expr, own map[int]bool, rest *logical.Project) *expr.Expr {
+	var left []*expr.Expr
+	logical.WalkUnconditional(e, func(part *expr.Expr) {
+		if x.isBetterLeft(part) && readsAny(part, own) {
+			left = append(left, part)
+		}
+	})
+	return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		if !slices.Contains(left, part) {
+			return nil
+		}
+		id := x.binder.NewColumn("", part.Func.Name, part.Type)
+		rest.IDs, rest.Exprs = append(rest.IDs, id), append(rest.Exprs, part)
+		return x.column(id)
+	})
 }
 
 // passesNulls reports whether e reads only the given columns, and is NULL without computing anything if they all are.

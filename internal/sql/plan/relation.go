@@ -303,7 +303,14 @@ func (s substitution) applyToOrder(order []expr.SortKey) []expr.SortKey {
 
 // allows reports whether e may be rewritten. The definitions that it reads must be safe to
 // compute twice, and the result must be small: through nested queries it could double each time.
-func (s substitution) allows(e *expr.Expr) bool {
+func (s substitution) allows(e *expr.Expr) bool { return s.allowsIf(e, pushable) }
+
+// fits is allows for definitions that may be repeated, whatever they cost.
+func (s substitution) fits(e *expr.Expr) bool {
+	return s.allowsIf(e, func(*expr.Expr) bool { return true })
+}
+
+func (s substitution) allowsIf(e *expr.Expr, mayRepeat func(*expr.Expr) bool) bool {
 	const maxSize = 16 << 10
 	growth := 0
 	unsafe := e.Contains(func(part *expr.Expr) bool {
@@ -312,7 +319,7 @@ func (s substitution) allows(e *expr.Expr) bool {
 			return false
 		}
 		growth += definition.Size()
-		return growth > maxSize || !pushable(definition)
+		return growth > maxSize || !mayRepeat(definition)
 	})
 	return !unsafe && (growth == 0 || growth+e.Size() <= maxSize)
 }

@@ -92,6 +92,10 @@ func (p *planner) modify(node *logical.Modify, n need) relation {
 	}
 	scan, where := p.lockableScan(node.Input)
 	if scan == nil {
+		if len(n.columns) == 0 { // otherwise its RETURNING has done that
+			postponed, _ := p.postponed(node, nil)
+			node = postponed.(*logical.Modify)
+		}
 		below := need{columns: n.columns}.reading(logical.Assigned(node.Set)...)
 		r := p.lockJoined(node.Input, nil, []logical.LockTarget{{Scan: node.Target, Mode: mode}}, below)
 		return r.with(&ModifyJoined{Input: r.node.(*Lock), Set: p.lowerAssignments(node.Set, r.slots)})

@@ -1,0 +1,105 @@
+package logical
+
+import "ledgerline/internal/value/expr"
+
+// This file has what the planner asks before it moves a costly column out of a view.
+
+// WalkUnconditional visits the parts of e that are not in a branch of a CASE or a coalesce.
+func WalkUnconditional(e *expr.Expr, visit func(*expr.Expr)) {
+	if e == nil {
+		return
+	}
+	visit(e)
+	args := e.Args
+	if e.Op == expr.Case || e.Op == expr.Switch || e.Op == expr.Coalesce {
+		args = args[:1]
+	}
+	for _, arg := range args {
+		WalkUnconditional(arg, visit)
+	}
+}
+
+// TestedColumns returns those that a statement's conditions read unconditionally, and those from which these are so computed.
+func TestedColumns(root Node, subqueries []*Subquery) map[int]bool {
+	t := tested{}
+	t.add(root)
+	for i := len(subqueries) - 1; i >= 0; i-- { // the outer ones first
+		t.add(subqueries[i].Node)
+	}
+	return t
+}
+
+type tested map[int]bool
+
+func (t tested) add(node Node) {
+	inputs, _, _ := node.parts()
+	switch node := node.(type) {
+	case *Filter:
+		t.reads(node.Condition)
+	case *Join:
+		t.reads(node.On)
+		inputs = []Node{node.Right, node.Left} // the right side may be lateral
+	case *Project:
+		t.computes(node.IDs, node.Exprs)
+	case *Extend:
+		t.computes(node.IDs, node.Exprs)
+	case *Aggregate:
+		t.computes(node.IDs, node.Keys)
+	case *Union:
+		for _, input := range node.Inputs {
+			t.renames(node.IDs, input.IDs)
+		}
+	case *CTEScan:
+		if node.CTE.Inline {
+			t.renames(node.IDs, node.CTE.IDs)
+		}
+	case *With:
+		t.add(node.Input)
+		for i := len(node.CTEs) - 1; i >= 0; i-- {
+			t.add(node.CTEs[i].Node)
+		}
+		return
+	}
+	for _, input := range inputs {
+		t.add(input)
+	}
+}
+
+func (t tested) reads(e *expr.Expr) {
+	WalkUnconditional(e, func(part *expr.Expr) {
+		if part.Op == expr.Column {
+			t[part.Index] = true
+		}
+	})
+}
+
+func (t tested) computes(ids []int, exprs []*expr.Expr) {
+	for i, e := range exprs {
+		if t[ids[i]] {
+			t.reads(e)
+		}
+	}
+}
+
+func (t tested) renames(ids, sources []int) {
+	for i, id := range ids {
+		if t[id] {
+			t[sources[i]] = true
+		}
+	}
+}
+
+// HasOneRowAtMost recognizes a query that aggregates all its rows, or has LIMIT 1.
+func HasOneRowAtMost(node Node) bool {
+	switch node := node.(type) {
+	case *Project:
+		return HasOneRowAtMost(node.Input)
+	case *Filter:
+		return HasOneRowAtMost(node.Input)
+	case *Aggregate:
+		return len(node.Keys) == 0
+	case *Limit:
+		return node.Count != nil && node.Count.Op == expr.Const && node.Count.Value.Int() == 1 && node.Ties == nil
+	}
+	return false
+}
