@@ -10,6 +10,6 @@ A wrong guess was that a body with `nextval('t_id_seq')` needs only the table. A
 
 **A restore.** A default or a check that must not see an overload which another part of its table calls gets a statement of its own, after the rows.
 
-**Open.** A body that needs itself, or that names an index, stays a string: `pg_dump` writes each function once, and no order could load it. PostgreSQL's own dump of a recursive body cannot be loaded at all.
+A body that needs itself, or that names an index, stays a string: `pg_dump` writes each function once, and no order could load it. PostgreSQL's own dump of a recursive body cannot be loaded at all. [3325](3325-a-dumped-string-keeps-its-calls.md) keeps the calls of such a string.
 
-**The tests** are `TestADumpHasAReturnBodyUnlessThatNeedsItself`, `TestARestoreKeepsApartTheOverloadsOfOneTable` and `TestKnownBugADumpedRecursiveBodyCanBeRedirected`.
+**The tests** are `TestADumpHasAReturnBodyUnlessThatNeedsItself` and `TestARestoreKeepsApartTheOverloadsOfOneTable`.

@@ -1,12 +1,10 @@
 package routines
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -101,16 +99,17 @@ func TestADumpHasAReturnBodyUnlessThatNeedsItself(t *testing.T) {
 	gives(t, conn, "SELECT count(*) FROM pg_depend WHERE objid = 'body'::regproc AND refobjid IN ('f'::regproc::oid, 't_id_seq'::regclass::oid)", "2")
 }
 
-func TestKnownBugADumpedRecursiveBodyCanBeRedirected(t *testing.T) {
+func TestADumpedRecursiveBodyKeepsItsCalls(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(`CREATE FUNCTION f(anyelement) RETURNS text LANGUAGE sql AS $$SELECT 'old'$$; CREATE FUNCTION again(n int) RETURNS text RETURN '';
 		CREATE OR REPLACE FUNCTION again(n int) RETURNS text RETURN CASE n WHEN 0 THEN f(n) ELSE again(n - 1) END`)
+	dumped := conn.Rows("SELECT format('CREATE OR REPLACE FUNCTION again(n int) RETURNS text LANGUAGE sql AS %L', prosrc) FROM pg_proc WHERE proname = 'again'")[0]
 	conn.Do(conn.Rows("SELECT pg_get_functiondef('again'::regproc)")[0])
 	conn.Do("CREATE FUNCTION f(int) RETURNS text RETURN 'new'")
-	var bug error
-	if got := conn.Rows("SELECT again(1)")[0]; got != "old" {
-		bug = fmt.Errorf("the body calls the %s overload", got)
-	}
-	knownbug.Expect(t, bug)
+	gives(t, conn, "SELECT again(1), f(1)", "old|new")
+	conn.Do("CREATE OR REPLACE FUNCTION again(n int) RETURNS text LANGUAGE sql AS 'SELECT CASE n WHEN 0 THEN public.f(n) ELSE public.again(n - 1) END'")
+	gives(t, conn, "SELECT again(1)", "new")
+	conn.Do(dumped)
+	gives(t, conn, "SELECT again(1)", "old")
 }

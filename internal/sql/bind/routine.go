@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -25,13 +26,38 @@ type Routines struct {
 type Pins struct {
 	isStored bool
 	routines []catalog.TableID
+	marks    string // of a body that is a string: see MarkedBody
 }
 
 // PinTo returns the Pins of a text that uses some objects. It has qualified its calls of those, so any other is of a built-in function.
-func PinTo(uses []catalog.TableID) Pins { return Pins{true, uses} }
+func PinTo(uses []catalog.TableID) Pins { return Pins{isStored: true, routines: uses} }
 
 // BodyPins returns those of a routine's body.
-func BodyPins(r *catalog.Routine) Pins { return Pins{r.Bound, r.BodyUses} }
+func BodyPins(r *catalog.Routine) Pins {
+	pins := Pins{isStored: r.Bound, routines: r.BodyUses}
+	if rest, isMarked := strings.CutPrefix(r.Body, marksPrefix); isMarked {
+		pins.marks, _, _ = strings.Cut(rest, "\n")
+	}
+	return pins
+}
+
+const marksPrefix = "-- ledgerline: calls "
+
+// MarkedBody returns a routine's body as a string that calls the same routines. A cast cannot single out one that
+// is polymorphic. So if a RETURN body has such a call, a comment lists its routines, which then hide their overloads.
+func MarkedBody(schema *catalog.Schema, r *catalog.Routine) string {
+	marks, isNeeded := "", false
+	for _, id := range r.BodyUses {
+		if t := schema.ObjectByID(id); t != nil && t.Routine != nil {
+			marks += schema.Mark(t)
+			isNeeded = isNeeded || slices.ContainsFunc(t.Routine.Inputs(), func(p catalog.Param) bool { return p.Type.Pseudo != "" })
+		}
+	}
+	if !isNeeded {
+		return r.Body
+	}
+	return marksPrefix + marks + "\n" + r.Body
+}
 
 // RowType returns the composite type, the table or the view that a name stands for, or nil.
 func (r Routines) RowType(n *pg.TypeName) *catalog.Table {
@@ -64,7 +90,14 @@ func (b *Binder) Overloads(n *pg.FuncCall) []*catalog.Table {
 		return nil
 	}
 	if !b.Pins.isStored {
-		return b.Routines.Find(RelationName(n.Funcname))
+		found := b.Routines.Find(RelationName(n.Funcname))
+		isUnmarked := func(t *catalog.Table) bool { return !strings.Contains(b.Pins.marks, b.Routines.Schema.Mark(t)) }
+		if b.Pins.marks != "" {
+			if marked := slices.DeleteFunc(slices.Clone(found), isUnmarked); len(marked) > 0 {
+				return marked
+			}
+		}
+		return found
 	} else if len(n.Funcname) == 1 {
 		return nil
 	}
@@ -198,21 +231,40 @@ func (s clauseBinder) collationOfCall(n *pg.FuncCall, args []*expr.Expr) (string
 	return "C", nil
 }
 
-// MeansRoutine reports whether a call is left to ResolveRoutine. That knows of no built-in aggregates and sets, so
-// for a name that they share, the arguments are bound on trial.
+// Rivals returns the built-in scalar functions with which the routines of a name compete.
+func (b *Binder) Rivals(name string) []*expr.Func {
+	if takesSequence(name) { // MeansRoutine has ruled them out
+		return nil
+	}
+	return slices.Concat(b.Functions[name], expr.Builtins(name))
+}
+
+// MeansRoutine reports whether a call is left to ResolveRoutine. That knows of no built-in aggregates and sets, nor of
+// arguments that are a sequence or a row as JSON. So for the names of such functions, the arguments are bound on trial.
 func (b *Binder) MeansRoutine(n *pg.FuncCall, scope Scope, clause Clause) (bool, error) {
-	if len(b.Overloads(n)) == 0 {
+	overloads := b.Overloads(n)
+	if len(overloads) == 0 {
 		return false, nil
 	}
-	others := expr.AggregateSignatures(BuiltinName(n.Funcname))
-	if others == nil && b.Queries != nil {
+	name := BuiltinName(n.Funcname)
+	others, convertsArguments := expr.AggregateSignatures(name), takesSequence(name) || slices.Contains(rowsAsJSON, name)
+	switch {
+	case others != nil:
+	case convertsArguments && !slices.ContainsFunc(overloads, func(t *catalog.Table) bool { f, _ := b.match(n, t); return f != nil }):
+		return false, nil
+	case takesSequence(name):
+		others = sequenceSignatures[name]
+	case convertsArguments:
+		others = b.Rivals(name)
+	case b.Queries != nil:
 		others = b.Queries.SetSignatures(n)
 	}
-	if others == nil {
+	if others == nil && !convertsArguments {
 		return true, nil
 	}
 	call, _, err := b.ResolveRoutine(n, others, scope, clause)
-	if pgerr.Is(err, pgerr.FeatureNotSupported) { // an aggregate takes more, such as the whole row of an outer join
+	// The built-in one takes more, such as the whole row of an outer join.
+	if pgerr.Is(err, pgerr.FeatureNotSupported) || convertsArguments && pgerr.Is(err, pgerr.UndefinedFunction) {
 		return false, nil
 	}
 	return call != nil, err
@@ -230,7 +282,7 @@ func (b *Binder) complete(c candidate, f *expr.Func, args []*expr.Expr, location
 		var value *expr.Expr
 		switch t, at := typeOf(p.Type), slices.Index(c.places, place); {
 		case at < 0:
-			value, err = b.defaultOf(p, t)
+			value, err = b.DefaultOf(p, t)
 		case c.packs && p.Mode == catalog.Variadic:
 			value, err = &expr.Expr{Op: expr.Array, Type: t, Args: args[at:]}, b.coerceAll(args[at:], t.Elem(), expr.Implicit)
 		case IsShifted(args[at].Type) && t.Kind != datum.Text:
@@ -291,7 +343,8 @@ func (b *Binder) parseStored(text string) (*pg.Node, error) {
 	return syntax.ParseStored(text)
 }
 
-func (b *Binder) defaultOf(p catalog.Param, t datum.Type) (*expr.Expr, error) {
+// DefaultOf binds the default of a parameter, whose type is t.
+func (b *Binder) DefaultOf(p catalog.Param, t datum.Type) (*expr.Expr, error) {
 	n, err := b.parseStored(p.Default.Text)
 	if err != nil {
 		return nil, err
@@ -303,7 +356,7 @@ func (b *Binder) defaultOf(p catalog.Param, t datum.Type) (*expr.Expr, error) {
 
 // routineCall binds a call in an expression, for which there are Overloads.
 func (s clauseBinder) routineCall(name string, n *pg.FuncCall) (*expr.Expr, error) {
-	call, args, err := s.ResolveRoutine(n, slices.Concat(s.Functions[name], expr.Builtins(name)), s.scope, s.clause)
+	call, args, err := s.ResolveRoutine(n, s.Rivals(name), s.scope, s.clause)
 	switch {
 	case err != nil:
 		return nil, err
@@ -331,7 +384,7 @@ func (s clauseBinder) routineCall(name string, n *pg.FuncCall) (*expr.Expr, erro
 			WithDetail("A user-defined function can stand there only if it is IMMUTABLE, and just returns one immutable expression of its arguments.")
 	}
 	// Even an immutable one needs a session, which planning lacks.
-	f := &expr.Func{Name: r.Name, Routine: call.ID, Collation: call.Collation, Args: call.Args, Result: result, Volatility: max(r.Volatility, expr.Stable), TakesNulls: !r.Strict}
+	f := &expr.Func{Name: expr.UserFunction, Label: r.Name, Routine: call.ID, Collation: call.Collation, Args: call.Args, Result: result, Volatility: max(r.Volatility, expr.Stable), TakesNulls: !r.Strict}
 	resolved := call.RoutineCall
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) { return resolved.Value(env, &args, 0) }
 	if !call.IsRow {

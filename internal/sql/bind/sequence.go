@@ -9,8 +9,17 @@ import (
 
 // takesSequence reports whether a function's first argument is a regclass in PostgreSQL. Here it is the
 // sequence's name, as text, so that a default can be stored with it.
-func takesSequence(function string) bool {
-	return function == "nextval" || function == "currval" || function == "setval"
+func takesSequence(function string) bool { return sequenceSignatures[function] != nil }
+
+// sequenceSignatures has PostgreSQL's, by which those functions compete with a user's.
+var sequenceSignatures = map[string][]*expr.Func{
+	"nextval": {takingSequence()},
+	"currval": {takingSequence()},
+	"setval":  {takingSequence(datum.Int8.Type()), takingSequence(datum.Int8.Type(), datum.Bool.Type())},
+}
+
+func takingSequence(rest ...datum.Type) *expr.Func {
+	return &expr.Func{Args: append([]datum.Type{datum.RegClass.Type()}, rest...)}
 }
 
 // sequenceArguments binds the arguments of such a function.

@@ -64,7 +64,7 @@ func (v *Variables) AppendKey(key []byte) []byte {
 	for _, id := range v.Pins.routines {
 		key = binary.AppendUvarint(key, uint64(id))
 	}
-	key = append(key, 0)
+	key = append(append(append(key, 0), v.Pins.marks...), 0)
 	for _, variable := range v.List {
 		key = append(append(key, variable.Label...), 0, 0)
 		if variable.HasElements {

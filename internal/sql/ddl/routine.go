@@ -94,7 +94,7 @@ func (c *Context) replaceRoutine(old *catalog.Table, r *catalog.Routine) error {
 
 // checkCopiedDefaults refuses to change a parameter's default while a table has a call of the function, which holds all its arguments.
 func (c *Context) checkCopiedDefaults(old *catalog.Table, r *catalog.Routine) error {
-	if slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), func(was, is catalog.Param) bool { return was.Default == nil || was.Default.Text == is.Default.Text }) {
+	if slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), c.keepsDefault) {
 		return nil
 	}
 	for _, t := range c.Schema().Tables() {
@@ -106,6 +106,27 @@ func (c *Context) checkCopiedDefaults(old *catalog.Table, r *catalog.Routine) er
 		}
 	}
 	return nil
+}
+
+// keepsDefault compares two defaults as they are bound, so that their spelling does not count.
+func (c *Context) keepsDefault(was, is catalog.Param) bool {
+	if was.Default == nil {
+		return true
+	}
+	meaning := func(p catalog.Param) *expr.Expr {
+		binder := c.newBinder()
+		binder.Functions = c.System.Functions
+		value, err := binder.DefaultOf(p, c.Schema().ValueType(p.Type))
+		if err != nil {
+			return nil
+		}
+		if simple, err := value.Simplify(c.Env); err == nil {
+			return simple
+		}
+		return value
+	}
+	old := meaning(was)
+	return was.Default.Text == is.Default.Text && slices.Equal(was.Default.Uses, is.Default.Uses) || old != nil && old.Equal(meaning(is))
 }
 
 func checkSameSignature(old, r *catalog.Routine) *pgerr.Error {

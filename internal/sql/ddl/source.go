@@ -22,8 +22,9 @@ import (
 // lists the routines that it calls, and then sees no others (bind.Pins). A dump has only the text, so that is made
 // as exact as SQL allows: a call gets its schema, and its arguments get the types of the parameters.
 
-// noteCalls has a binder list the routines that a text calls. spellOut then writes into its tree which those are.
-func (c *Context) noteCalls(binder *bind.Binder, names *catalog.View) (spellOut func() error) {
+// noteCalls has a binder list the routines that a text calls. spellOut then writes into its tree which those are,
+// and lists the other calls as those of built-in functions.
+func (c *Context) noteCalls(binder *bind.Binder, names *catalog.View) (spellOut func(tree *pg.Node) error) {
 	calls, conversions := map[*pg.FuncCall]*catalog.Table{}, map[*pg.Node]datum.Type{}
 	binder.OnConversion = func(arg *pg.Node, to datum.Type) { conversions[arg] = to }
 	binder.OnRoutine = func(call *pg.FuncCall, t *catalog.Table) {
@@ -32,10 +33,20 @@ func (c *Context) noteCalls(binder *bind.Binder, names *catalog.View) (spellOut 
 			names.Routines = append(names.Routines, t.ID)
 		}
 	}
-	return func() error {
-		for call, t := range calls {
-			call.Funcname = c.qualified(t, t.Routine.Name)
-		}
+	return func(tree *pg.Node) error {
+		syntax.Each(tree, func(call *pg.FuncCall) {
+			if t := calls[call]; t != nil {
+				call.Funcname = c.qualified(t, t.Routine.Name)
+				return
+			}
+			name := bind.BuiltinName(call.Funcname)
+			names.Functions = append(names.Functions, name)
+			if expr.ExtensionFunctions[name] != "" { // a dump is read without a search path
+				call.Funcname = []*pg.Node{pg.MakeStrNode(catalog.PublicName), pg.MakeStrNode(name)}
+			}
+		})
+		slices.Sort(names.Functions)
+		names.Functions = slices.Compact(names.Functions)
 		for arg, to := range conversions {
 			name, err := c.nameOfType(to)
 			if err != nil {
@@ -80,12 +91,12 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 		literals.note(location, text, value)
 	}
 	spellOutCalls := c.noteCalls(binder, names)
-	if err := cmp.Or(check(binder, n), spellOutCalls()); err != nil {
+	if err := cmp.Or(check(binder, n), spellOutCalls(n)); err != nil {
 		return nil, err
 	}
 	instants.spellOut(n)
 	literals.spellOut(n)
-	c.bindTypesAndFunctions(names, n)
+	c.bindTypes(names, n)
 	logical.QualifyLiterals(c.Schema(), c.Options.Path, n)
 	source := &catalog.Source{Uses: names.Routines}
 	for _, enum := range names.Types {

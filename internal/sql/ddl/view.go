@@ -84,7 +84,7 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	}
 	spellOutCalls := c.noteCalls(binder, view.View)
 	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
-	if err := cmp.Or(err, spellOutCalls()); err != nil {
+	if err := cmp.Or(err, spellOutCalls(query)); err != nil {
 		return err
 	}
 	instants.spellOut(query)
@@ -107,7 +107,7 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	if err := c.bindRelations(view.View, builder.Uses, read); err != nil {
 		return err
 	}
-	c.bindTypesAndFunctions(view.View, query)
+	c.bindTypes(view.View, query)
 	view.View.Enums = enumsOf(binder, read, view.View)
 	if view.View.Query, err = syntax.Deparse(query); err != nil {
 		return err
@@ -204,7 +204,7 @@ func (c *Context) bindRelations(view *catalog.View, uses []logical.Use, read map
 	return nil
 }
 
-func (c *Context) bindTypesAndFunctions(view *catalog.View, query *pg.Node) {
+func (c *Context) bindTypes(view *catalog.View, query *pg.Node) {
 	binder := c.newBinder()
 	syntax.Each(query, func(name *pg.TypeName) {
 		t, err := binder.TypeName(name)
@@ -217,15 +217,6 @@ func (c *Context) bindTypesAndFunctions(view *catalog.View, query *pg.Node) {
 			view.Types = append(view.Types, c.Schema().NewBinding(enum))
 		}
 	})
-	syntax.Each(query, func(call *pg.FuncCall) {
-		name := bind.BuiltinName(call.Funcname)
-		view.Functions = append(view.Functions, name)
-		if expr.ExtensionFunctions[name] != "" { // a dump is read without a search path
-			call.Funcname = []*pg.Node{pg.MakeStrNode(catalog.PublicName), pg.MakeStrNode(name)}
-		}
-	})
-	slices.Sort(view.Functions)
-	view.Functions = slices.Compact(view.Functions)
 }
 
 func enumsOf(binder *bind.Binder, read map[int]bool, view *catalog.View) []catalog.TableID {

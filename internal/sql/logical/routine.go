@@ -45,14 +45,14 @@ func routineRows(bound *bind.RoutineCall) Call {
 // routineInFrom binds a call for which there are overloads.
 func (b *Builder) routineInFrom(n *pg.FuncCall, definitions []*pg.Node, lateral bind.Scope, clause bind.Clause) ([]Call, error) {
 	name := functionName(n)
-	call, args, err := b.binder.ResolveRoutine(n, slices.Concat(b.binder.Functions[name], expr.Builtins(name)), lateral, clause)
+	call, args, err := b.binder.ResolveRoutine(n, b.binder.Rivals(name), lateral, clause)
 	switch {
 	case err != nil:
 		return nil, err
 	case (call != nil && call.Columns == nil) != (len(definitions) > 0):
 		return nil, bind.ErrUnknownRecord
 	case call == nil:
-		value, err := b.binder.Apply(name, slices.Concat(b.binder.Functions[name], expr.Builtins(name)), args)
+		value, err := b.binder.Apply(name, b.binder.Rivals(name), args)
 		if err != nil {
 			return nil, err
 		}

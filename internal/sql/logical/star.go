@@ -238,7 +238,7 @@ func areDistinct(columns []starColumn) bool {
 }
 
 // functionColumns returns the names that Builder.functionItem gives, if its functions are built in.
-func functionColumns(item *pg.RangeFunction) (names []string, known bool) {
+func (x *starExpander) functionColumns(item *pg.RangeFunction) (names []string, known bool) {
 	known = true
 	for _, entry := range item.Functions {
 		parts := entry.GetList().Items
@@ -248,6 +248,8 @@ func functionColumns(item *pg.RangeFunction) (names []string, known bool) {
 			for _, definition := range definitions {
 				names = append(names, definition.GetColumnDef().Colname)
 			}
+		case len(x.builder.binder.Overloads(call)) > 0:
+			names, known = append(names, bind.ColumnName(parts[0])), false
 		case name == "unnest":
 			names = append(names, slices.Repeat([]string{name}, len(call.Args))...)
 		case expr.SetFunctions(name) != nil:
@@ -274,7 +276,7 @@ func (x *starExpander) columnNames(item *pg.Node) (names []string, known bool) {
 		names, known = x.resultNames(subquery.Subquery.GetSelectStmt())
 	} else if function := item.GetRangeFunction(); function != nil {
 		alias = function.Alias
-		names, known = functionColumns(function)
+		names, known = x.functionColumns(function)
 	} else if t := translated(x.schema, x.view, name); t != nil {
 		names, known = columnNames(t), true
 	} else if cte := x.onlyCTE(name.GetRelname()); cte != nil && name.Schemaname == "" {

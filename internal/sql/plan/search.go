@@ -70,9 +70,6 @@ func (s *Search) termOf(e *expr.Expr) (t term, ok bool) {
 	if t.threshold != nil && e.Op == expr.Call && !t.threshold.Contains(isColumn) {
 		ops = similarities[e.Func.Name]
 	}
-	if e.Op == expr.Call && e.Func.Routine != 0 { // it may have the name of a built-in function
-		return t, false
-	}
 	for side, op := range ops {
 		at := slices.IndexFunc(s.keys, func(k searchKey) bool { return k.Class.Serves(op) && k.value.Equal(withSameTokens(e.Args[side])) })
 		if at < 0 {

@@ -18,6 +18,7 @@ var openToAll = []string{
 	"version", "current_user", "current_role", "session_user", "user", "current_database", "current_catalog", "current_schema",
 	"pg_is_in_recovery", "pg_export_snapshot", "current_setting", "set_config", "pg_sleep", "nextval", "setval", "currval", "lastval",
 	"pg_notify", "pg_listening_channels", "pg_stat_activity", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend",
+	"set_limit", "show_limit", "get_current_ts_config",
 	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of", "ledgerline.timestamp_at",
 }
 

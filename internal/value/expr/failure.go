@@ -57,7 +57,7 @@ func (e *Expr) isSelfContained() bool {
 }
 
 // ReadsSetting reports whether f is current_setting. That has no effect, and is volatile only so that it is not computed ahead of its row.
-func (f *Func) ReadsSetting() bool { return f.Name == "current_setting" && f.Routine == 0 }
+func (f *Func) ReadsSetting() bool { return f.Name == "current_setting" }
 
 // MayFail reports whether e could fail for some rows and not for others. In doubt it does.
 func (e *Expr) MayFail() bool {

@@ -25,6 +25,9 @@ var (
 // Subscript and Slice name the functions behind array[index] and array[first:last].
 const Subscript, Slice = "[]", "[:]"
 
+// UserFunction is the Name of every function that a user has defined, so that whatever goes by Name finds only built-in ones.
+const UserFunction = "user's function"
+
 // A Func is one overload of a function, an operator or an aggregate. Those that
 // need a session are defined by the package that has one, and cannot be encoded.
 // Fold removes a stable one whose arguments are constant. Any other call stays at the gateway.
@@ -36,6 +39,7 @@ type Func struct {
 	Volatility Volatility
 	TakesNulls bool   // otherwise a NULL argument gives NULL, without a call
 	Routine    uint32 // its id in the catalog, if a user has defined it
+	Label      string // that routine's own name
 	Collation  string // of a call of that routine
 	Eval       func(env *Env, args Args) (datum.Datum, error)
 

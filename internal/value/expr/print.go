@@ -169,6 +169,8 @@ func (p Printer) call(e *Expr) string {
 		return name + "(" + p.arguments(e.Args[firstRoutineArg:]) + ")"
 	}
 	switch name := e.Func.Name; {
+	case name == UserFunction:
+		return QuoteIdentifier(e.Func.Label) + "(" + p.arguments(e.Args) + ")"
 	case name == Subscript:
 		return fmt.Sprintf("(%s)[%s]", p.expr(e.Args[0]), p.expr(e.Args[1]))
 	case name == CollateC:
@@ -183,7 +185,7 @@ func (p Printer) call(e *Expr) string {
 		return "(" + p.list(e.Args, " "+name+" ") + ")"
 	case name == "nullif" || name == "greatest" || name == "least":
 		return strings.ToUpper(name) + "(" + p.arguments(e.Args) + ")"
-	case ExtensionFunctions[name] != "" && e.Func.Routine == 0:
+	case ExtensionFunctions[name] != "":
 		return p.Extensions + name + "(" + p.arguments(e.Args) + ")"
 	case keywords[name] && len(e.Args) == 0:
 		return strings.ToUpper(name)

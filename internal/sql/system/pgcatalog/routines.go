@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
@@ -76,7 +77,7 @@ func (s *snapshot) fillRoutines(w *writer) {
 		add(uint32(t.ID), r.Name, namespaceOf(t.Namespace), roleOID(s.schema.OwnerOf(t)), languageOIDs[r.Language],
 			datum.NewFloat(cmp.Or(r.Cost, 100)), datum.NewFloat(choose(r.Set, cmp.Or(r.Rows, 1000), 0)), variadic, choose(r.Procedure, "p", "f"),
 			r.Definer, r.Leakproof, r.Strict, r.Set, volatilities[r.Volatility], cmp.Or(r.Parallel, "u")[:1], len(inputs), defaults, r.Result.OID(),
-			inputs, all, modes, choose(strings.Join(names, "") != "", names, nil), r.Body, choose(len(r.Settings) > 0, r.Settings, nil), s.routineACL(t))
+			inputs, all, modes, choose(strings.Join(names, "") != "", names, nil), s.bodyOf(t), choose(len(r.Settings) > 0, r.Settings, nil), s.routineACL(t))
 	}
 }
 
@@ -134,7 +135,12 @@ var routineFunctions = []function{
 		return choose[any](t.Routine.Procedure, nil, c.schema.Returns(t.Routine, c.namer))
 	}, ofProcedure(func(p *procedure) []datum.Type { return p.result }))},
 	{"pg_get_functiondef(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
-		return choose(c.showsReturn(t), c.schema.BoundDefinition, c.schema.RoutineDefinition)(t, c.schema.FullNamer)
+		if c.showsReturn(t) {
+			return c.schema.BoundDefinition(t, c.schema.FullNamer)
+		}
+		shown, r := *t, *t.Routine
+		shown.Routine, r.Body = &r, c.bodyOf(t)
+		return c.schema.RoutineDefinition(&shown, c.schema.FullNamer)
 	}, constant(nil))},
 	{"pg_get_function_sqlbody(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
 		return choose[any](c.showsReturn(t), "RETURN "+strings.TrimPrefix(t.Routine.Body, "SELECT "), nil)
@@ -243,6 +249,14 @@ func (s *snapshot) showsReturn(t *catalog.Table) bool {
 	return !seen[t.ID] && slices.ContainsFunc(t.Routine.BodyUses, func(id catalog.TableID) bool {
 		return seen[id] && s.schema.ObjectByID(id).Routine != nil
 	})
+}
+
+// bodyOf returns prosrc, which a dump has unless it showsReturn.
+func (s *snapshot) bodyOf(t *catalog.Table) string {
+	if marked := bind.MarkedBody(s.schema, t.Routine); marked != t.Routine.Body && !s.showsReturn(t) {
+		return marked
+	}
+	return t.Routine.Body
 }
 
 // addRoutineDependencies adds what pg_dump needs to put routines in order.
