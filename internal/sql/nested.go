@@ -83,7 +83,14 @@ func (s routineHost) mayHandle(err error) bool {
 		// Any other comes where PostgreSQL would wait and succeed, so a handler for OTHERS would skip work unawares.
 		return isolationLevel(s.block.isolation) != txn.ReadCommitted && table.IsConcurrentUpdate(err)
 	}
-	return !pgerr.Is(err, pgerr.InternalError) // after a bug the block's writes cannot be trusted
+	return !slices.Contains(faults, pgerr.From(err).Code)
+}
+
+// faults are errors of the cluster, and not of a statement. A handler would answer as if data that is there were not.
+// After a bug the block's writes cannot be trusted either.
+var faults = []pgerr.Code{
+	pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.ConnectionFailure, pgerr.CompletionUnknown, pgerr.SnapshotTooOld,
+	pgerr.InternalError, pgerr.DataCorrupted, pgerr.IndexCorrupted,
 }
 
 // maxStatementStack is the most that one statement's nesting can take.
@@ -97,6 +104,7 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 	}
 	restrictedBy, countsAs, params := s.restrictedBy, s.countsAs, env.Params
 	defer func() {
+		err = s.blameMigration(err)
 		if failure, ok := errors.AsType[*pgerr.Error](err); ok && s.restrictedBy != nil && !errors.Is(err, plpgsql.ErrRaised) {
 			if shown := s.variables.user.Redact(failure, s.restrictedBy, s.settings.Planner.Path); shown != failure {
 				err = shown // a handler may see no more than a client

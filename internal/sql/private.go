@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -303,11 +302,8 @@ func (s *privateStatement) fill(ctx context.Context, insert *pg.Node, command st
 
 func (s *Session) ddlEnv(ctx context.Context) *expr.Env {
 	env := s.planner.newEnv(ctx)
-	if s.block.began.IsZero() {
-		s.block.began = time.Now()
-	}
-	s.block.statement = nil
-	env.Session, env.TransactionTime, env.StatementTime = &s.variables, s.block.began, time.Now()
+	s.setTimes(env)
+	env.Session, s.block.statement = &s.variables, nil
 	return env
 }
 

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/datum/datetime"
+	"ledgerline/internal/value/expr"
 )
 
 // A Session is one client's connection. It serves one goroutine at a time.
@@ -39,6 +40,7 @@ type Session struct {
 	tally      querystats.Tally
 	calls      callStack
 	running    []*Portal     // the client's, and then those of the routines that it has called
+	began      time.Time     // see statementTime
 	spent      time.Duration // on the next statement, by earlier calls: see statementTimer
 
 	internal     bool            // see Login
@@ -121,6 +123,25 @@ func (s *Session) TransactionTime() time.Time {
 		s.block.began = time.Now()
 	}
 	return s.block.began
+}
+
+// statementTime returns statement_timestamp(), which all that is done for one of the client's statements shares. The first to ask sets it.
+func (s *Session) statementTime(now time.Time) time.Time {
+	if s.calls.env != nil {
+		return s.calls.env.StatementTime
+	} else if s.began.IsZero() {
+		s.began = now
+	}
+	return s.began
+}
+
+// setTimes gives an Env the times of the transaction and of the statement. For a transaction's first statement they are equal.
+func (s *Session) setTimes(env *expr.Env) {
+	now := time.Now()
+	if s.block.began.IsZero() {
+		s.block.began = now
+	}
+	env.TransactionTime, env.StatementTime = s.block.began, s.statementTime(now)
 }
 
 // ParseText reads a parameter in the session's time zone, and a word such as "now" at its transaction's time.

@@ -2,7 +2,9 @@ package sql
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -97,6 +99,23 @@ func (s routineHost) CheckCurrent(t plpgsql.Type) error {
 		}
 	}
 	return nil
+}
+
+// blameMigration is given the error of a nested statement. One that does not fit the schema may only
+// have met a row or a body from before another's change, and is then worth another try.
+func (s routineHost) blameMigration(err error) error {
+	const misfitClass = "42"
+	failure, ok := errors.AsType[*pgerr.Error](err)
+	if !ok || !strings.HasPrefix(string(failure.Code), misfitClass) || failure.Code == pgerr.InsufficientPrivilege || errors.Is(err, plpgsql.ErrRaised) {
+		return err
+	}
+	schema := s.engine.Leases.Latest()
+	for id, was := range s.calls.used.seen {
+		if is := schema.ObjectByID(id); changeBetween(was, is) != unchanged {
+			return errChangedDuringCall(is)
+		}
+	}
+	return err
 }
 
 // isOutgrown reports whether a type may have been taken from a table before that got another column, or a wider one.

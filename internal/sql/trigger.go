@@ -83,6 +83,10 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 		return false, err
 	}
 	defer restore()
+	if s := f.session; s.block.statement != nil && !c.IsAction { // the condition is a part of the statement, and sees what that does
+		defer func(outer *view) { s.calls.view = outer }(s.calls.view)
+		s.calls.view = &view{statement: s.block.statement}
+	}
 	return plpgsql.Holds(routineHost{f.session}, trigger.When, rowArguments(c))
 }
 

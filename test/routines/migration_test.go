@@ -17,6 +17,13 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 		return "CREATE OR REPLACE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ledger VALUES (" + value + "); RETURN new; END';"
 	}
 	trigger := "CREATE TABLE ledger (cents bigint);" + books("new.balance * 100") + "CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION book()"
+	keeps := func(statement string) string {
+		return "CREATE OR REPLACE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pause(); BEGIN " + statement +
+			"; EXCEPTION WHEN OTHERS THEN NULL; END; RETURN new; END';"
+	}
+	archives := func(statement string) string {
+		return "CREATE TABLE old (LIKE t);" + keeps(statement) + "CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION keep()"
+	}
 	const (
 		insert  = "INSERT INTO t VALUES (2, pause(), 7)"
 		deposit = `CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS
@@ -39,6 +46,8 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 		{rereads, "SELECT f()", "ALTER TABLE t ALTER balance TYPE bigint USING balance * 100", "SELECT f()", "10000"},
 		{rereads, "SELECT f()", "ALTER TABLE t RENAME balance TO x; ALTER TABLE t RENAME credit TO balance", "SELECT f()", "5000"},
 		{rereads + "; CREATE TABLE u AS SELECT 1 AS balance", "SELECT f()", "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t", "SELECT f()", "1"},
+		{archives("INSERT INTO old SELECT new.*"), "INSERT INTO t VALUES (2, 0, 7)", "ALTER TABLE t DROP credit; ALTER TABLE old DROP credit", "SELECT balance FROM old", "7"},
+		{archives("INSERT INTO old SELECT new.*"), "INSERT INTO t VALUES (2, 0, 7)", "ALTER TABLE old RENAME TO history;" + keeps("INSERT INTO history SELECT new.*"), "SELECT balance FROM history", "7"},
 		// A block is not run again, so these show that a harmless change fails nothing.
 		{trigger, "BEGIN;" + insert + "; COMMIT", "ALTER TABLE t ADD fee int; ALTER TABLE ledger ADD note text", "SELECT cents FROM ledger", "700"},
 		{trigger, "BEGIN;" + insert + "; COMMIT", books("100 * new.balance"), "TABLE ledger", "700"},

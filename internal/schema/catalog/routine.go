@@ -28,7 +28,7 @@ type Routine struct {
 	BodyUses []TableID `json:",omitempty"`
 	// Inline is the expression that an immutable function returns, if it does nothing else.
 	Inline string `json:",omitzero"`
-	// Overloaded counts the new routines that may have taken over a call in Inline.
+	// Overloaded counts the new routines that may have taken over a call in Inline, and the changes of a parameter's default.
 	Overloaded uint32 `json:",omitzero"`
 
 	Volatility expr.Volatility

@@ -66,10 +66,13 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 	if err := checkSameSignature(old.Routine, r); err != nil {
 		return err.WithHint("Use DROP %s %s first.", old.Keyword(), c.Schema().Signature(old, catalog.BareNamer))
 	}
-	if err := c.checkCopiedDefaults(old, r); err != nil {
-		return err
-	}
 	r.Private, r.Executors, r.Overloaded = old.Routine.Private, old.Routine.Executors, old.Routine.Overloaded
+	if !slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), c.keepsDefault) {
+		if err := c.checkCopiedDefaults(old, r); err != nil {
+			return err
+		}
+		r.Overloaded++ // an index or a check holds all its arguments too, so its copy is out of date
+	}
 	hasSameDefault := func(a, b catalog.Param) bool { return (a.Default == nil) == (b.Default == nil) }
 	if err := c.replaceRoutine(old, r); err != nil || slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), hasSameDefault) {
 		return err
@@ -94,9 +97,6 @@ func (c *Context) replaceRoutine(old *catalog.Table, r *catalog.Routine) error {
 
 // checkCopiedDefaults refuses to change a parameter's default while a table has a call of the function, which holds all its arguments.
 func (c *Context) checkCopiedDefaults(old *catalog.Table, r *catalog.Routine) error {
-	if slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), c.keepsDefault) {
-		return nil
-	}
 	for _, t := range c.Schema().Tables() {
 		for _, column := range t.Columns {
 			if !column.Dropped && slices.Contains(catalog.CallsOf(column.Default), old.ID) {

@@ -54,7 +54,7 @@ func (p *planner) build(node logical.Node, n need) relation {
 	case *logical.With:
 		return p.with(node, n)
 	case *logical.Lock:
-		return p.filtered(n, choosesRows, func(n need) relation { return p.lock(node, n) })
+		return p.filtered(n, p.choosesRows, func(n need) relation { return p.lock(node, n) })
 	case *logical.CTEScan:
 		if cte := node.CTE; cte.Inline {
 			return p.project(&logical.Project{Input: cte.Node, Exprs: p.columns(cte.IDs), IDs: node.IDs}, n)

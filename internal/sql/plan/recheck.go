@@ -95,7 +95,7 @@ func (p *planner) rechecksOfLateral(project logical.Project) (_ logical.Node, li
 // isPlainLateral reports whether a FROM item reads the others, and PostgreSQL would merge it into their join.
 func (p *planner) isPlainLateral(node logical.Node) bool {
 	d := logical.Describe(node)
-	if d.HasEffects || !slices.ContainsFunc(d.Free, p.isLocal) {
+	if d.HasEffects && logical.IsUnsteady(node, p.subqueries) || !slices.ContainsFunc(d.Free, p.isLocal) {
 		return false
 	}
 	if project, ok := node.(*logical.Project); ok {
@@ -169,11 +169,19 @@ func readBy(list []recheck, n need) need {
 
 // isSemiJoin reports whether PostgreSQL makes a semi-join or an anti-join of a condition.
 func (p *planner) isSemiJoin(e *expr.Expr) bool {
-	if p.isJoinable(e) {
-		return true
+	negated := e.Op == expr.Not
+	if negated {
+		e = e.Args[0]
 	}
-	return e.Op == expr.Subquery && p.subqueries[e.Index].Kind == logical.Any && len(p.subqueries[e.Index].Free) == 0 &&
-		e.Volatility() != expr.Volatile && slices.ContainsFunc(e.Columns(), p.isLocal)
+	if e.Op != expr.Subquery || !slices.ContainsFunc(e.Columns(), p.isLocal) || logical.IsUnsteadyExpr(e, p.subqueries) {
+		return false
+	}
+	sub := p.subqueries[e.Index]
+	if sub.Kind == logical.Any {
+		return !negated && len(sub.Free) == 0
+	}
+	filter, ok := sub.Node.(*logical.Filter)
+	return ok && sub.Kind == logical.Exists && every(e.Args, pushable) && len(logical.Describe(filter.Input).Free) == 0
 }
 
 // lowerRechecks returns Rechecks for the rows of r, which must meet some later conditions too. A query that runs again

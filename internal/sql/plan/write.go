@@ -22,7 +22,7 @@ func (p *planner) lockableScan(node logical.Node) (*logical.Scan, []*expr.Expr) 
 
 // choosesRows reports whether an outer query's condition joins those of a subquery with FOR UPDATE, as it does
 // in PostgreSQL. Then the rows that it rejects are not locked, and it is checked again on a row that has changed.
-func choosesRows(e *expr.Expr) bool { return e.Volatility() != expr.Volatile && !runsSubqueryPerRow(e) }
+func (p *planner) choosesRows(e *expr.Expr) bool { return p.isMovable(e) && !runsSubqueryPerRow(e) }
 
 // lock plans FOR UPDATE. A scan locks the rows as it reads them, if it yields just the rows that are wanted, in their order.
 func (p *planner) lock(node *logical.Lock, n need) relation {
