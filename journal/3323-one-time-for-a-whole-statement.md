@@ -9,8 +9,6 @@ Subject: Bugs that independent checks found.
 
 **The fix.** The session keeps one time for each statement of its client, which the first to ask sets. That also covers the batches of a `COPY`. A transaction's time is set as before, and equals that of its first statement.
 
-**Open.** `evalArguments` still reads the clock for `EXECUTE`. It needs only to call `setTimes`.
-
 **Not changed.** A job has no statement, and reads the clock for a check. Each statement of a simple query has its own time, where in PostgreSQL they share one.
 
 **The test** is `TestAllPartsOfAStatementHaveOneTime`.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"strconv"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -178,7 +177,7 @@ func (s *Session) resolveExecute(ctx context.Context, p *Portal) error {
 func (s *Session) evalArguments(ctx context.Context, list []*pg.Node, types []datum.Type) (_ []datum.Datum, err error) {
 	env := s.planner.newEnv(ctx)
 	defer env.Memory.Close()
-	env.TransactionTime, env.StatementTime = s.TransactionTime(), time.Now()
+	s.setTimes(env)
 	binder, err := s.planner.newBinder(env)
 	if err != nil {
 		return nil, err

@@ -23,8 +23,11 @@ func TestARoutineHasItsClientsStatementTime(t *testing.T) {
 func TestAllPartsOfAStatementHaveOneTime(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do("PREPARE same(timestamptz, timestamptz) AS SELECT $1 = statement_timestamp(), $2 = $1")
+	gives(t, conn, "EXECUTE same(statement_timestamp(), now())", "t|t")
 	conn.Do("BEGIN")
 	conn.Do("CREATE TABLE t (at timestamptz)")
+	gives(t, conn, "EXECUTE same(statement_timestamp(), now())", "t|f")
 	conn.Do(`DO $$BEGIN
 		INSERT INTO t VALUES (statement_timestamp());
 		ALTER TABLE t ADD added timestamptz DEFAULT statement_timestamp();
