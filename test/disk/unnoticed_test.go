@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/admin"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -172,5 +173,11 @@ func TestACleanStopDoesNotReleaseAShardThatHasLostABuild(t *testing.T) {
 func TestStatusNamesAShardThatLacksAcknowledgedWrites(t *testing.T) {
 	n := loseABuild(t)
 	n.Restart()
-	awaitProblem(t, &testcluster.Cluster{Nodes: []*testcluster.Node{n}}, n, "lack acknowledged writes")
+	testcluster.Eventually(t, "status to name the shard and the way out", func() error {
+		said := fmt.Sprint(admin.Diagnose(t.Context(), []string{n.DSN}).Problems)
+		if !strings.Contains(said, "the shards [0] stay down") || !strings.Contains(said, "--trust-disk") {
+			return fmt.Errorf("it says %s", said)
+		}
+		return nil
+	})
 }
