@@ -3,6 +3,7 @@ package routines
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -84,20 +85,32 @@ func TestAClientMovesNoRowWithoutItsNewColumn(t *testing.T) {
 		upsert  = "INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING *"
 		sawNote = "SELECT 1 / strpos(current_setting('app.row'), 'paid')"
 		retry   = pgerr.SerializationFailure
+
+		plain    = "INSERT INTO u VALUES (2, 1); UPDATE u SET n = 2; DELETE FROM t; COMMIT"
+		keepsRow = "INSERT INTO u VALUES (2, 1); UPDATE u SET n = 2; DELETE FROM u; INSERT INTO t VALUES (2); DELETE FROM t WHERE id = 2; COMMIT"
 	)
 	for i, c := range []struct {
 		read, then string
 		code       pgerr.Code
 	}{
 		{"BEGIN; " + share, "DELETE FROM t", retry},
-		{"BEGIN; SELECT t.* FROM t, u WHERE pause() FOR NO KEY UPDATE OF t", "UPDATE u SET n = 1", retry},
-		{"BEGIN; " + update, "INSERT INTO u VALUES (2, 1)", retry},
+		{"BEGIN; SELECT t.* FROM t, u WHERE pause() FOR NO KEY UPDATE OF t", "UPDATE u SET n = 1; DELETE FROM t", retry},
+		{"BEGIN; " + update, "INSERT INTO u VALUES (2, 1); DELETE FROM t WHERE id = 1", retry},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING to_json(t)", "DELETE FROM t", retry},
 		{"BEGIN; " + upsert, "DELETE FROM t", retry},
 		{"BEGIN; SAVEPOINT s; " + share + "; ROLLBACK TO s", "TRUNCATE t", retry},
 
 		{"BEGIN; " + share, "UPDATE t SET n = 2; TABLE u; COMMIT", ""},
 		{"BEGIN; SELECT id FROM t WHERE pause() FOR SHARE", "DELETE FROM t; COMMIT", ""},
 		{"BEGIN; UPDATE t SET n = n WHERE pause()", "INSERT INTO u VALUES (2, 1); COMMIT", ""},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING n", plain, ""},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING id, n", plain, ""},
+		{"BEGIN; SELECT id, n FROM t WHERE pause() FOR NO KEY UPDATE", plain, ""},
+		{"BEGIN; SELECT id, n FROM t WHERE pause() FOR SHARE", plain, ""},
+		{"BEGIN; " + strings.Replace(upsert, "*", "id, n", 1), plain, ""},
+		{"BEGIN; " + update, keepsRow, ""},
+		{"BEGIN; " + upsert, keepsRow, ""},
+		{"BEGIN; " + share, keepsRow, ""},
 		// By themselves these are run again.
 		{"SELECT set_config('app.row', to_json(t)::text, false) FROM (" + share + ") t", sawNote, ""},
 		{update + ", set_config('app.row', to_json(t)::text, false)", sawNote, ""},
