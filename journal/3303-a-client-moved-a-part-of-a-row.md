@@ -7,7 +7,7 @@ Subject: Bugs that independent checks found.
 
 **The cause.** The statement cannot tell a client that copies from one that only looks, so it failed neither.
 
-**The fix.** It need not tell. A statement by itself is run again, and sends the whole row. A block remembers the table, also past a savepoint. It gets 40001 if it then inserts, deletes, updates another table, or discards any of that table.
+**The fix.** It need not tell. A statement by itself is run again, and sends the whole row. A block remembers the table, also past a savepoint. It gets 40001 if it then inserts, deletes, updates another table, or discards any of that table. [3304](3304-one-returned-column-failed-a-block.md) has narrowed that, since it failed plain traffic.
 
 **The cost.** Such a block fails even if its write is no copy. That takes a write to the new column of its very row, during its statement. A prepared `RETURNING *` that is run again gets 0A000 one execution sooner, and a query that has already sent rows gets 40001, as with `FOR UPDATE`.
 

@@ -18,7 +18,6 @@ type usedDefinitions struct {
 	tablesRead        []tableRead      // see noteRead
 	fences            []fence          // see fence.go
 	wroteAt           base.Timestamp   // likewise: the snapshot of its last statement that writes
-	sentInPart        []*catalog.Table // see partial.go
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
@@ -28,6 +27,8 @@ type usedDefinitions struct {
 	meanings          meanings         // see meaning.go
 	firstWrites       []firstWrite     // see first_write.go
 	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
+
+	sentInPart map[catalog.TableID]partialRows // see partial.go
 }
 
 // A tableRead is a table as others knew it when a block first read it, and the oldest snapshot at which it has.

@@ -75,6 +75,8 @@ type Binder struct {
 	OnRoutine func(*pg.FuncCall, *catalog.Table)
 	// OnConversion, unless it is nil, is told of each argument of a routine that lacks its parameter's type.
 	OnConversion func(arg *pg.Node, to datum.Type)
+	// HasStar is set once a * or a whole row has been bound.
+	HasStar bool
 	// Pins are those of the text that is being bound.
 	Pins Pins
 	// Procedure is the call that a CALL makes, or nil.

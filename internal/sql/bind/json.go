@@ -140,6 +140,7 @@ func (s clauseBinder) wholeRow(ref *pg.ColumnRef) Relation {
 	}
 	for scope := range s.scopes {
 		if i := scope.Find(name); i >= 0 && scope[i].Forbidden == nil && !scope[i].Scalar {
+			s.HasStar = true
 			return scope[i]
 		} else if i >= 0 {
 			break

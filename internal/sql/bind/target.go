@@ -30,6 +30,7 @@ func (b *Binder) Targets(list []*pg.Node, s Scope, c Clause) ([]Target, error) {
 	for _, n := range list {
 		item := n.GetResTarget()
 		if ref := item.Val.GetColumnRef(); isStar(ref) {
+			b.HasStar = true
 			columns, err := clauseBinder{b, s, c}.expand(ref)
 			if err == nil {
 				err = b.Meter.Reserve(len(columns) * nodeBytes)

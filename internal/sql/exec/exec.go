@@ -92,9 +92,6 @@ func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 		x.columns = p.Copy.Columns
 	}
 	x.plan, x.Env.Subqueries = p, x
-	if err := x.checkNotMoving(); err != nil {
-		return err
-	}
 	if len(p.InnerParams) > 0 {
 		x.Env.Params = append(slices.Clip(x.Env.Params[:len(p.Parameters)]), make([]datum.Datum, len(p.InnerParams))...)
 	}

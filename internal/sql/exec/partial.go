@@ -14,7 +14,7 @@ func (x *Execution) checkWhole(t *catalog.Table, row table.Ref) error {
 	if !x.Statement.IsPartial(t, row) {
 		return nil
 	}
-	return x.admitPartial(t, x.mayCopy(t), x.top().returns)
+	return x.admitPartial(t, row, x.mayCopy(t))
 }
 
 // checkUpsertWhole is checkWhole for a row that ON CONFLICT updates.
@@ -29,28 +29,19 @@ func (x *Execution) checkUpsertWhole(t *catalog.Table, row table.Ref) error {
 			visible++
 		}
 	}
-	returnsAll := len(x.columns) >= visible
-	return x.admitPartial(t, x.InRoutine && returnsAll || x.passesOn(t), returnsAll)
+	return x.admitPartial(t, row, x.InRoutine && len(x.columns) >= visible || x.passesOn(t))
 }
 
-// admitPartial judges a row that has more columns than the statement knows. Most clients that are sent one only look
-// at it, so a block goes on until checkNotMoving. A statement by itself is run again, since its client's next is out of sight.
-func (x *Execution) admitPartial(t *catalog.Table, copied, sent bool) error {
+// admitPartial judges a row that has more columns than the statement knows. A client that has named its columns
+// gets what it asked for. Most that ask for the whole row only look at it, so a block goes on unless it deletes that row.
+// A statement by itself is run again, since its client's next is out of sight.
+func (x *Execution) admitPartial(t *catalog.Table, row table.Ref, copied bool) error {
+	sent := x.top().returns && x.top().plan.HasStar
 	if copied || sent && x.Statement.IsWholeTransaction() {
 		return errColumnAdded(t)
 	}
 	if sent {
-		x.Statement.NoteSentInPart(t)
-	}
-	return nil
-}
-
-// checkNotMoving fails a statement that may store or delete a row of which the client has been sent a part.
-func (x *Execution) checkNotMoving() error {
-	for _, t := range x.Statement.SentInPart() {
-		if x.passesOn(t) || slices.ContainsFunc(x.plan.Uses, func(use logical.Use) bool { return use.Access&(logical.Inserts|logical.Deletes) != 0 }) {
-			return table.ErrSentInPart(t)
-		}
+		x.Statement.NoteSentInPart(t, row)
 	}
 	return nil
 }

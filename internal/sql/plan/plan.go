@@ -62,6 +62,8 @@ type Plan struct {
 	Uses []logical.Use
 	// Routines lists those that it calls, but not those of triggers and defaults.
 	Routines []*catalog.Table
+	// HasStar says that it takes some relation's columns without naming them.
+	HasStar bool
 
 	// Bytes estimates the memory that the plan takes beyond what its text accounts for.
 	Bytes int
@@ -288,7 +290,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	if err := p.binder.Finish(); err != nil {
 		return nil, err
 	}
-	p.plan.Writes, p.plan.Uses = builder.Writes, builder.Uses
+	p.plan.Writes, p.plan.Uses, p.plan.HasStar = builder.Writes, builder.Uses, p.binder.HasStar
 	for _, use := range builder.Uses {
 		if use.Table == nil {
 			p.plan.NeedsTime = p.plan.NeedsTime || use.Source != nil && use.Source.NeedsTime
