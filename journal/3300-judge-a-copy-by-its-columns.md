@@ -17,6 +17,6 @@ The first form took `UPDATE t SET w = 0` and a plain `DELETE` for copies, since 
 
 **The cost.** Two scans under the lock, once for each table, and only in a block that has read a discarded column before its lock. A block that copies, locks, and catches up with a filtered copy gets 40001 on a table that was written in between, as in the last release. So does a swap that keeps the old table. Each scan in a block notes its columns.
 
-**What stays, as in PostgreSQL.** A client that holds the copy and first writes after the discard is not checked, and no more is one that had stored nothing before the lock and reads some rows of those columns again. Any read of a whole column under the lock, such as its sum, passes for a copy if a write follows.
+**What stays, as in PostgreSQL.** A client that holds the copy and first writes after the discard is not checked, and no more is one that had stored nothing before the lock and reads some rows of those columns again. Any read of a whole column under the lock, such as its sum, passes for a copy if a write follows. [3305](3305-an-old-copy-was-not-checked.md) and [3306](3306-a-look-passed-for-a-copy.md) have what a later check found.
 
-**The tests.** `TestAWriteComesAfterABlockThatWouldDiscardIt`. Four cases of `TestAWriteComesBeforeABlockOrAfterIt` accepted the loss as PostgreSQL's outcome, and forbade 40001. Each now allows only 40001, with the write in its table.
+**The tests.** `TestAWriteComesAfterABlockThatWouldDiscardIt`. Four cases of `TestAWriteComesBeforeABlockOrAfterIt` accepted PostgreSQL's outcome, and forbade 40001. In two the write was lost, and in two it stayed only in the renamed table. Each now allows only 40001, with the write in its table.

@@ -43,14 +43,14 @@ func (t *Txn) checkCopies(ctx context.Context) error {
 // CheckCopiesOf makes the same check at once, after a DDL statement, for tables that the transaction has locked. The first
 // held of those were locked before the statement, whose private schema was earlier, or nil. They are checked only if it has discarded
 // a column whose last copy may be from before the lock.
-// A read that is older than the retention does not fail it, although only inserts and updates can then be seen.
+// After a read that is older than the retention, only inserts and updates can be seen. After a fill not even those can, so it fails.
 func (t *Txn) CheckCopiesOf(ctx context.Context, locked []catalog.TableID, held int, earlier *catalog.Schema) error {
 	for _, read := range t.used.tablesRead {
 		place := slices.Index(locked, read.ID)
 		if f := t.used.fenceOn(read.ID); place < 0 || f != nil && f.since <= read.at || !t.ddl.schema.Discards(read.ID) {
 			continue
 		}
-		isNew := place >= held && !t.KeepsSnapshot()
+		isNew := place >= held && !t.KeepsSnapshot() && read.tookRows
 		if !isNew && !t.discardsStaleCopy(read, earlier) {
 			continue
 		}
@@ -83,6 +83,10 @@ func (t *Txn) checkCopy(ctx context.Context, read tableRead) error {
 	var err error
 	if staging := t.Staging(read.ID); staging != nil && staging.HasFilled() { // its own job has written every row
 		written, err = t.db.differsSince(ctx, table, len(read.Columns), read.at)
+		if pgerr.Is(err, pgerr.SnapshotTooOld) {
+			return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q may have been written since the transaction read it", read.Name).
+				WithDetail("The transaction discards values that it may have copied, and its read is older than the retention.").WithHint("Begin the transaction with LOCK TABLE.")
+		}
 	} else {
 		written, err = t.db.isWrittenSince(ctx, table, read.at)
 	}

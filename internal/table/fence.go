@@ -5,7 +5,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/value/expr"
 )
 
 // What a block reads of a table before it has locked that may lack another's write. What it reads under the lock cannot.
@@ -27,8 +26,13 @@ type fencedRead struct {
 	position int  // in the write set, when it was last noted or stored
 }
 
-// A ColumnUser tells from which columns of a scan an UPDATE or a DELETE computes or returns anything.
-type ColumnUser interface{ UsedColumns() []int }
+// A ColumnUser is an UPDATE or a DELETE.
+type ColumnUser interface {
+	// UsedColumns returns the columns of its scan from which it computes or returns anything.
+	UsedColumns() []int
+	// MayCopy reports whether what it learns from a column could outlast that column.
+	MayCopy(slot int) bool
+}
 
 func (scan *Scan) usedColumns() []int {
 	if scan.User != nil {
@@ -43,15 +47,6 @@ type columnBits uint64
 const everyColumn = ^columnBits(0)
 
 func bitOf(slot int) columnBits { return 1 << min(slot, 63) }
-
-func (bits *columnBits) addColumnsOf(e *expr.Expr) {
-	e.Walk(func(node *expr.Expr) bool {
-		if node.Op == expr.Column {
-			*bits |= bitOf(node.Index)
-		}
-		return true
-	})
-}
 
 func (u *usedDefinitions) fenceOn(id catalog.TableID) *fence {
 	if i := slices.IndexFunc(u.fences, func(f fence) bool { return f.table == id }); i >= 0 {
@@ -97,34 +92,46 @@ func (t *Txn) KeepLocks(locked []catalog.TableID) {
 		f := &u.fences[i]
 		f.reads = slices.DeleteFunc(f.reads, func(read fencedRead) bool { return read.stored && read.position >= t.buffer.Len() })
 		if read := u.readOf(f.table); read != nil && !slices.Contains(locked, f.table) {
-			read.unfenced = everyColumn // the client does not forget what it has read
+			read.tookRows, read.unfenced = true, everyColumn // the client does not forget what it has read
 		}
 	}
 	u.fences = slices.DeleteFunc(u.fences, func(f fence) bool { return !slices.Contains(locked, f.table) })
 }
 
-// noteColumnsRead follows noteRead for a scan.
-func (s *Statement) noteColumnsRead(scan *Scan) {
+// noteColumnsRead comes when a scan is first asked for rows, and again when it has ended. To open one reads nothing.
+func (s *Statement) noteColumnsRead(scan *Scan, ended bool) {
+	if s.reader != nil || s.txn.autocommit || len(scan.Ranges) == 0 {
+		return
+	}
 	u := &s.txn.used
 	read, f := u.readOf(scan.Table.ID), u.fenceOn(scan.Table.ID)
 	switch {
 	case read == nil:
 	case f != nil && s.snapshot >= f.since:
-		allRows := scan.takesAllRows()
+		allRows := ended && scan.takesAllRows()
 		for _, slot := range slices.Concat(scan.usedColumns(), scan.Filter.Columns()) {
 			f.add(fencedRead{slot, allRows, s.snapshot <= u.wroteAt, s.start})
 		}
+	case ended:
 	case scan.whole() && s.Fires(scan.Table):
-		read.unfenced = everyColumn
+		read.tookRows, read.unfenced = true, everyColumn
 	default:
-		for _, slot := range scan.usedColumns() {
-			read.unfenced |= bitOf(slot)
-		}
-		read.unfenced.addColumnsOf(scan.Filter)
+		read.tookRows = true
+		read.addUnfenced(scan, scan.usedColumns())
+		read.addUnfenced(scan, scan.Filter.Columns())
 		if !scan.Index.Primary && !scan.takesAllRows() {
+			read.addUnfenced(scan, scan.Index.Predicate.Columns())
 			for _, key := range scan.Index.Keys {
-				read.unfenced.addColumnsOf(key.Expr)
+				read.addUnfenced(scan, key.Expr.Columns())
 			}
+		}
+	}
+}
+
+func (read *tableRead) addUnfenced(scan *Scan, slots []int) {
+	for _, slot := range slots {
+		if scan.User == nil || scan.User.MayCopy(slot) {
+			read.unfenced |= bitOf(slot)
 		}
 	}
 }

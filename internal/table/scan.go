@@ -100,6 +100,7 @@ type Rows struct {
 	locksAhead   int          // see LockAtMost
 
 	scan   *Scan
+	begun  bool          // it has been asked for rows
 	reader *codec.Reader // of only the columns that are needed; nil until the scan has proved long enough to pay for one
 
 	batch []txn.Entry
@@ -121,6 +122,10 @@ func (r *Rows) Next(ctx context.Context) (*Row, error) {
 		if err := cmp.Or(r.statement.timeSlice.Step(ctx), r.statement.txn.used.checkNotFollowed(r.table, r.statement.start)); err != nil {
 			return nil, err
 		}
+		if !r.begun {
+			r.begun = true
+			r.statement.noteColumnsRead(r.scan, false)
+		}
 		r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
 		if err == nil {
 			err = r.statement.confirmOwnRows(ctx)
@@ -128,8 +133,12 @@ func (r *Rows) Next(ctx context.Context) (*Row, error) {
 		if err == nil {
 			err = r.statement.checkNewerConstraints(ctx, r.own, r.table)
 		}
-		if err != nil || len(r.batch) == 0 {
+		if err != nil {
 			return nil, err
+		}
+		if len(r.batch) == 0 {
+			r.statement.noteColumnsRead(r.scan, true)
+			return nil, nil
 		}
 	}
 }
@@ -241,7 +250,6 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 		s.txn.noteScan(s.schema, scan.Table, scan.Index)
 		if !s.txn.autocommit {
 			s.txn.used.noteRead(s.schema, scan.Table.ID, s.snapshot)
-			s.noteColumnsRead(scan)
 		}
 	}
 	if p.index.Primary {

@@ -35,6 +35,7 @@ type usedDefinitions struct {
 type tableRead struct {
 	*catalog.Table
 	at       base.Timestamp
+	tookRows bool       // without a fence; it has not just opened a scan
 	unfenced columnBits // those that it has read without a fence
 }
 
@@ -103,6 +104,9 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	}
 	if !s.txn.autocommit && (s.returnsRows || s.Fires(format.Table)) {
 		u.noteRead(s.schema, t.ID, s.snapshot)
+		if read := u.readOf(t.ID); read != nil {
+			read.tookRows = true
+		}
 	}
 	return t
 }

@@ -20,7 +20,7 @@ const (
 
 // A write in the middle of a block must end as it would before the block, or after it. Where PostgreSQL
 // takes its lock too late for that, it may also end as it does there. Only a block with a snapshot may fail for it,
-// and one must that discards a table whose copy lacks the write.
+// and one must that discards or replaces a table whose copy lacks the write.
 func TestAWriteComesBeforeABlockOrAfterIt(t *testing.T) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/writes_in_blocks.txt")

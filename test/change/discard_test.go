@@ -114,6 +114,12 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		{archive, "LOCK t; INSERT INTO log SELECT count(*) FROM t; DROP TABLE t CASCADE", retry},
 		{archive, "LOCK t; " + recopy + " WHERE id = 1; DROP TABLE t CASCADE", retry},
 		{archive, "LOCK t; SAVEPOINT s; " + recopy + "; ROLLBACK TO s; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; TABLE t LIMIT 0; INSERT INTO log VALUES (1); DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; EXPLAIN TABLE t; INSERT INTO log VALUES (1); DROP TABLE t CASCADE", retry},
+		{"UPDATE t SET id = 7 WHERE v > 0", "LOCK t; ALTER TABLE t DROP v", retry},
+		{"DELETE FROM t WHERE v > 0 RETURNING id", "LOCK t; ALTER TABLE t DROP v", retry},
+		{"INSERT INTO log SELECT sum(v) FROM t", "LOCK t; ALTER TABLE t DROP v", retry},
+		{"DROP INDEX by_v; CREATE INDEX ON t (id) WHERE v > 0; COMMIT; BEGIN; INSERT INTO log SELECT id FROM t WHERE v > 0", "LOCK t; ALTER TABLE t DROP v", retry},
 		{"TABLE t", "DROP TABLE child; INSERT INTO log VALUES (1); DROP TABLE t", retry},
 		{"SAVEPOINT s; LOCK t; TABLE t; ROLLBACK TO s; INSERT INTO log VALUES (1)", "LOCK t; DROP TABLE t CASCADE", retry},
 
@@ -123,6 +129,11 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		{archive, "LOCK t; WITH moved AS (DELETE FROM t RETURNING v) INSERT INTO log TABLE moved; TRUNCATE t CASCADE", ""},
 		{"UPDATE t SET v = v + 1", "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v", ""},
 		{"TABLE t LIMIT 1", "ALTER TABLE t ADD w int; UPDATE t SET w = v WHERE v > 0; ALTER TABLE t DROP v", ""},
+		{"SELECT * FROM t WHERE 1 = 0", "ALTER TABLE t ADD w int; UPDATE t SET w = 1; ALTER TABLE t DROP v", ""},
+		{"TABLE t LIMIT 0", "ALTER TABLE t ADD w int; UPDATE t SET w = 1; ALTER TABLE t DROP v", ""},
+		{"TABLE t LIMIT 0; INSERT INTO log VALUES (1)", "ALTER TABLE t DROP v", ""},
+		{"DELETE FROM t WHERE v IS NULL", "ALTER TABLE t ADD w int; UPDATE t SET w = v WHERE v IS NOT NULL; ALTER TABLE t DROP v", ""},
+		{"UPDATE t SET v = 0 WHERE v IS NULL", "ALTER TABLE t ADD w int; UPDATE t SET w = v WHERE w IS NULL; ALTER TABLE t DROP v", ""},
 	} {
 		copyAndDiscard("BEGIN; "+c.before, insert, c.rest, c.want)
 	}

@@ -1,6 +1,11 @@
 package exec
 
-import "ledgerline/internal/sql/plan"
+import (
+	"slices"
+
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
+)
 
 // openModify opens an UPDATE or a DELETE, whose scan reads all columns whichever it uses.
 func (x *Execution) openModify(node *plan.Modify) (operator, error) {
@@ -30,4 +35,11 @@ func (m *modifier) UsedColumns() []int {
 		return m.node.Scan.Columns
 	}
 	return used
+}
+
+// MayCopy implements table.ColumnUser. A write that returns nothing and calls nothing stores values only in the columns that it assigns.
+func (m *modifier) MayCopy(slot int) bool {
+	p := m.x.top().plan
+	return p.Root != plan.Node(m.node) || m.x.top().returns || len(p.Routines) > 0 ||
+		slices.ContainsFunc(m.node.Set, func(set logical.Assignment) bool { return set.Slot != slot })
 }
