@@ -13,6 +13,15 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
+// leaveFree takes all of a node's space but so many bytes.
+func leaveFree(t *testing.T, n *testcluster.Node, bytes int64) {
+	if spare := freeBytes(t, n) - bytes; spare > 0 {
+		if err := os.WriteFile(filepath.Join(n.Dir, "most"+rand.Text()), make([]byte, spare), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			must(t, err)
+		}
+	}
+}
+
 // dropOnFullDisks returns a cluster whose disks are full, and whose stores are stuck in deleting a large table.
 func dropOnFullDisks(t *testing.T, nodes int) *testcluster.Cluster {
 	t.Parallel()
@@ -39,9 +48,7 @@ func dropOnFullDisks(t *testing.T, nodes int) *testcluster.Cluster {
 	}
 	for _, n := range c.Nodes {
 		testcluster.Eventually(t, "the full node to find what it can delete", func() error {
-			if spare := freeBytes(t, n) - 20<<20; spare > 0 {
-				must(t, os.WriteFile(filepath.Join(n.Dir, "most"+rand.Text()), make([]byte, spare), 0o600))
-			}
+			leaveFree(t, n, 20<<20)
 			if n.Point("store.discarding").Held() < 2 {
 				return errors.New("only the shard's collector has")
 			}
@@ -107,4 +114,22 @@ func TestADiskWithoutInodesIsFull(t *testing.T) {
 	}
 	must(t, os.RemoveAll(others))
 	awaitCode(t, conn, "", touch)
+}
+
+// Their tombstones would take the space that the log needs for a drop.
+func TestLargeDeletionsStopBeforeTheReserveIsGone(t *testing.T) {
+	n := startLoaded(t, 1).Node(1)
+	moveToSmallDisk(t, n)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE wide (id int, key text PRIMARY KEY)")
+	conn.Do("INSERT INTO wide SELECT g, g || repeat('x', 1000) FROM generate_series(1, 15000) g")
+	leaveFree(t, n, 14<<20) // of a reserve of 40 MB
+	awaitCode(t, conn, pgerr.DiskFull, touch)
+	conn.Do("DELETE FROM wide WHERE id = 1")
+	leaveFree(t, n, 14<<20)
+	conn.Fails(pgerr.DiskFull, "DELETE FROM wide")
+	if left := conn.Int("SELECT count(*) FROM wide"); left != 14999 {
+		t.Fatalf("%d rows are left", left)
+	}
+	conn.Do("DROP TABLE wide")
 }

@@ -195,19 +195,3 @@ func TestACommitOnHungDisksSeesItsTimeout(t *testing.T) {
 		return err
 	})
 }
-
-// Their tombstones would take the space that the log needs for a drop.
-func TestLargeDeletionsStopBeforeTheReserveIsGone(t *testing.T) {
-	n := startLoaded(t, 1).Node(1)
-	conn := n.Connect()
-	conn.Do("CREATE TABLE wide (id int, key text PRIMARY KEY)")
-	conn.Do("INSERT INTO wide SELECT g, g || repeat('x', 1000) FROM generate_series(1, 5000) g")
-	n.SetFault("disk.full", true)
-	awaitCode(t, conn, pgerr.DiskFull, touch)
-	conn.Do("DELETE FROM wide WHERE id = 1")
-	awaitCode(t, conn, pgerr.DiskFull, "DELETE FROM wide")
-	if left := conn.Int("SELECT count(*) FROM wide"); left != 4999 {
-		t.Fatalf("%d rows are left", left)
-	}
-	conn.Do("DROP TABLE wide")
-}
