@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/hashspace"
@@ -136,6 +138,9 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
 		err = s.start(ctx, p, l.autocommit && p.last, time.Now())
+		if err == pgerr.ErrResultChanged && l.nameColumns(ctx) {
+			err = s.start(ctx, p, l.autocommit && p.last, time.Now())
+		}
 		if err == nil && l.mayHaveBeenConverted() {
 			return 0, errRetyped
 		}
@@ -150,6 +155,25 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 		s.returnTo(&before)
 		backOff(ctx, attempt)
 	}
+}
+
+// nameColumns gives a COPY that has no list of columns that of its earlier batches, and reports whether it can go on so.
+// A column that has been added since then gets its default, as in their rows.
+func (l *copyLoader) nameColumns(ctx context.Context) bool {
+	was := l.portal.target.query.tree.GetCopyStmt()
+	if l.committed == nil || len(was.Attlist) > 0 {
+		return false
+	}
+	named := &pg.CopyStmt{Relation: was.Relation, IsFrom: true, Options: was.Options, WhereClause: was.WhereClause}
+	for _, column := range l.committed.Copy.Columns {
+		named.Attlist = append(named.Attlist, pg.MakeStrNode(column.Name))
+	}
+	statement, err := l.session.describe(ctx, &query{tree: &pg.Node{Node: &pg.Node_CopyStmt{CopyStmt: named}}})
+	if err != nil || !copyGoesOn(l.committed.Copy, statement.plan.Copy) {
+		return false
+	}
+	l.portal.target, l.portal.source = statement, source{} // which would bring back the old text
+	return true
 }
 
 // mayHaveBeenConverted reports whether a rewrite or a swap may have changed the values that earlier batches have stored. The rest would lack that change.
