@@ -66,7 +66,8 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname A
     information_schema._pg_datetime_precision(atttypid, atttypmod) AS datetime_precision,
     NULL::varchar AS interval_type, NULL::int AS interval_precision,
     NULL::name AS character_set_catalog, NULL::name AS character_set_schema, NULL::name AS character_set_name,
-    NULL::name AS collation_catalog, NULL::name AS collation_schema, NULL::name AS collation_name,
+    CASE WHEN collname IS NOT NULL THEN current_database() END AS collation_catalog,
+    CASE WHEN collname IS NOT NULL THEN 'pg_catalog'::name END AS collation_schema, collname AS collation_name,
     NULL::name AS domain_catalog, NULL::name AS domain_schema, NULL::name AS domain_name,
     current_database() AS udt_catalog, tn.nspname AS udt_schema, typname AS udt_name,
     NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int AS maximum_cardinality,
@@ -84,6 +85,7 @@ JOIN pg_attribute ON attrelid = c.oid
 JOIN pg_type t ON t.oid = atttypid
 JOIN pg_namespace tn ON tn.oid = typnamespace
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+LEFT JOIN pg_collation co ON co.oid = attcollation AND collname <> 'default'
 LEFT JOIN (pg_depend JOIN pg_sequence ON seqrelid = objid AND deptype = 'i') ON refobjid = attrelid AND refobjsubid = attnum
 WHERE relkind IN ('r', 'v') AND NOT attisdropped;
 
