@@ -1,0 +1,34 @@
+package routines
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+		CREATE TABLE times (id int PRIMARY KEY, at timestamptz, day date);
+		INSERT INTO times VALUES (1, '2020-01-01', '2020-01-01'), (2, 'infinity', '300000-01-01');
+		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
+		CREATE FUNCTION bumps() RETURNS int STABLE LANGUAGE sql AS 'SELECT n FROM t';
+		PREPARE gap(int, int) AS SELECT $1 - $2`)
+	for _, c := range []struct{ query, postgres string }{
+		{"EXECUTE gap(bump(), bumps())", "1"},
+		{"SELECT bump() FROM t FOR UPDATE", ""},
+		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
+		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
+		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
+	} {
+		rows, bug := conn.TryRows(c.query)
+		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {
+			bug = fmt.Errorf("%s gives %q, and not %q", c.query, got, c.postgres)
+		}
+		knownbug.Expect(t, bug)
+	}
+}
