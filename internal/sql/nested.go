@@ -70,6 +70,9 @@ func (s routineHost) Try(part func() error) (*pgerr.Error, error) {
 	if !isShown || ctx.Err() != nil || !s.mayHandle(err) {
 		return nil, err
 	}
+	if outdated := s.calls.used.checkHandling(s.engine.Leases.Latest()); outdated != nil {
+		return nil, outdated
+	}
 	b.returnTo(ctx, at)
 	return failure, err
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"ledgerline/internal/base/wire"
 )
@@ -43,7 +44,14 @@ func New(code Code, format string, args ...any) *Error {
 
 // Unsupported returns the error for a feature that Ledgerline lacks.
 func Unsupported(format string, args ...any) *Error {
-	return New(FeatureNotSupported, format+" is not supported", args...)
+	return New(FeatureNotSupported, format+unsupportedSuffix, args...)
+}
+
+const unsupportedSuffix = " is not supported"
+
+// IsUnsupported reports whether e is from Unsupported, on whatever node, rather than a 0A000 that PostgreSQL has too.
+func (e *Error) IsUnsupported() bool {
+	return e.Code == FeatureNotSupported && strings.HasSuffix(e.Message, unsupportedSuffix)
 }
 
 func (e *Error) Error() string { return e.Message }

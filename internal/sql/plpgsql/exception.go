@@ -19,12 +19,12 @@ func (f *frame) guarded(s *statement) (to jump, _ error) {
 		to, err = f.runAll(s.body)
 		return err
 	})
-	at := slices.IndexFunc(s.branches, func(handler *statement) bool { return caught != nil && handler.handles(caught.Code) })
+	at := slices.IndexFunc(s.branches, func(handler *statement) bool { return caught != nil && handler.handles(caught.Code, err) })
 	if at < 0 {
 		return to, err
 	}
-	defer func(outer *pgerr.Error) { f.handled = outer }(f.handled)
-	f.handled = pgerr.From(f.withContext(caught))
+	defer func(outer placedError) { f.handled = outer }(f.handled)
+	f.handled = placedError{pgerr.From(f.withContext(caught)), err}
 	f.failed = nil
 	text := Type{Scalar: datum.Text.Type()}
 	f.declare(s.Label, "sqlstate", text).Datum = datum.NewText(string(caught.Code))
@@ -34,15 +34,29 @@ func (f *frame) guarded(s *statement) (to jump, _ error) {
 	return f.runAll(s.branches[at].body)
 }
 
-func (s *statement) handles(code pgerr.Code) bool {
+func (s *statement) handles(code pgerr.Code, err error) bool {
 	return slices.ContainsFunc(s.Conditions, func(node wrapped[statement]) bool {
 		_, condition := node.open()
 		if condition.Condname == "others" {
-			return code != pgerr.QueryCanceled && code != pgerr.AssertFailure
+			return code != pgerr.QueryCanceled && code != pgerr.AssertFailure && !isOurLimit(err)
 		}
 		codes := codesOf(condition.Condname)
 		return slices.Contains(codes, code) || slices.Contains(codes, code[:2]+"000")
 	})
+}
+
+// isOurLimit reports whether PostgreSQL might well have succeeded where err has come. A handler for OTHERS
+// would then skip work that its author counts on, so only one that names the condition gets it.
+func isOurLimit(err error) bool {
+	if errors.Is(err, ErrRaised) {
+		return false
+	}
+	switch failure := pgerr.From(err); failure.Code[:2] + "000" {
+	case pgerr.InsufficientResources, pgerr.ProgramLimitExceeded:
+		return true
+	default: // locks are taken in another order here, and schema changes hold objects in other ways
+		return failure.IsUnsupported() || failure.Code == pgerr.DeadlockDetected || failure.Code == pgerr.ObjectInUse
+	}
 }
 
 // A placedError is an error with its context. Callers that know the original by its identity still find it.
@@ -77,7 +91,10 @@ var severities = map[int]string{14: "DEBUG", 15: "LOG", 17: "INFO", 18: "NOTICE"
 
 func (f *frame) raise(s *statement) error {
 	if s.Condname == "" && s.format == nil && len(s.Options) == 0 {
-		return cmp.Or(f.handled, pgerr.New(pgerr.NoActiveHandler, "RAISE without parameters cannot be used outside an exception handler"))
+		if f.handled.shown == nil {
+			return pgerr.New(pgerr.NoActiveHandler, "RAISE without parameters cannot be used outside an exception handler")
+		}
+		return f.handled
 	}
 	raised, err := f.describe(s)
 	if err != nil {
@@ -183,10 +200,10 @@ func (f *frame) assert(s *statement) error {
 
 // diagnostics runs GET DIAGNOSTICS.
 func (f *frame) diagnostics(s *statement) error {
-	if s.IsStacked && f.handled == nil {
+	if s.IsStacked && f.handled.shown == nil {
 		return pgerr.New(pgerr.NoActiveHandler, "GET STACKED DIAGNOSTICS cannot be used outside an exception handler")
 	}
-	e := cmp.Or(f.handled, new(pgerr.Error))
+	e := cmp.Or(f.handled.shown, new(pgerr.Error))
 	texts := map[string]string{
 		"RETURNED_SQLSTATE": string(e.Code), "MESSAGE_TEXT": e.Message, "PG_EXCEPTION_DETAIL": e.Detail, "PG_EXCEPTION_HINT": e.Hint,
 		"PG_EXCEPTION_CONTEXT": e.Where, "TABLE_NAME": e.Table, "COLUMN_NAME": e.Column, "CONSTRAINT_NAME": e.Constraint,

@@ -24,8 +24,8 @@ type frame struct {
 	outputs   []variable
 	found     variable
 	rowCount  int64
-	handled   *pgerr.Error // by the innermost handler that is running
-	failed    *statement   // the one that an error has come from
+	handled   placedError // by the innermost handler that is running
+	failed    *statement  // the one that an error has come from
 }
 
 // A jump leaves statements early. It is nil after a statement that has run to its end, and otherwise the EXIT, CONTINUE or RETURN.

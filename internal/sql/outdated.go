@@ -1,0 +1,41 @@
+package sql
+
+import (
+	"slices"
+
+	"ledgerline/internal/schema/catalog"
+)
+
+// checkHandling is asked before a handler may end an error. It fails if the call runs code that
+// a migration has replaced along with something else. The error may then only say that the old code does not fit the
+// new tables, constraints or types, which the sightings miss if the failed statement never got to use them.
+func (s *sightings) checkHandling(latest *catalog.Schema) error {
+	if s.first == latest {
+		return nil
+	}
+	for id, was := range s.seen {
+		if is := latest.ObjectByID(id); hasOtherCode(was, is) && s.seesChangeBeyondCode(latest) {
+			return errChangedDuringCall(was)
+		}
+	}
+	return nil
+}
+
+// hasOtherCode reports whether a routine or one of a table's triggers has been replaced or dropped.
+func hasOtherCode(was, is *catalog.Table) bool {
+	if was.Routine != nil {
+		return is == nil || is.Routine.Body != was.Routine.Body || is.Routine.Definer != was.Routine.Definer
+	}
+	return is != nil && slices.ContainsFunc(was.Triggers, func(old catalog.Trigger) bool {
+		return !slices.ContainsFunc(is.Triggers, func(now catalog.Trigger) bool {
+			return now.ID == old.ID && now.Function == old.Function && slices.Equal(now.Args, old.Args)
+		})
+	})
+}
+
+// seesChangeBeyondCode reports whether any relation or type has got another definition since the call began.
+func (s *sightings) seesChangeBeyondCode(latest *catalog.Schema) bool {
+	return slices.ContainsFunc(s.first.Objects(), func(was *catalog.Table) bool {
+		return was.Routine == nil && latest.ObjectByID(was.ID) != was
+	})
+}
