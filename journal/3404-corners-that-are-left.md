@@ -1,4 +1,4 @@
-# Three corners still differ from PostgreSQL
+# Two corners still differ from PostgreSQL
 
 Status: current.
 Subject: Bugs that independent checks found.
@@ -6,7 +6,6 @@ Subject: Bugs that independent checks found.
 **Found by** an independent check. No fix has been tried.
 
 - `SELECT bump() FROM t FOR UPDATE` returns the row that `bump` updates. PostgreSQL computes the list before it locks, and then skips the row as changed by its own command. Here the function runs on the locked row. In `WHERE`, both skip it.
-- Each argument of `EXECUTE` that calls a routine is a query of its own ([3079](3079-functions-in-arguments-of-execute.md)), so a `STABLE` function sees what an earlier one has written. One query for all of them would fix that.
 - A far date is understood only as a side of a plain comparison ([3043](3043-a-far-date-as-a-bound.md)). A join's key, an array and a row still cast it to a timestamp, and get 22008.
 
 **The test** is `TestKnownBugSomeCornersDifferFromPostgres`. Its answers are PostgreSQL 15's.

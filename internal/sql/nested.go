@@ -67,8 +67,11 @@ func (s routineHost) Try(part func() error) (*pgerr.Error, error) {
 	defer func() { b.keepSavepoints(min(at, len(b.savepoints))) }()
 	err := part()
 	failure, isShown := errors.AsType[*pgerr.Error](err)
-	if !isShown || ctx.Err() != nil || !s.mayHandle(err) {
+	if !isShown || !s.mayHandle(err) || ctx.Err() != nil && failure.Code == pgerr.QueryCanceled {
 		return nil, err
+	}
+	if ctx.Err() != nil { // that ends the statement, and not an error which a handler would have taken
+		return nil, context.Cause(ctx)
 	}
 	if outdated := s.calls.used.checkHandling(s.engine.Leases.Latest()); outdated != nil {
 		return nil, outdated

@@ -21,16 +21,9 @@ func (s *sightings) checkHandling(latest *catalog.Schema) error {
 	return nil
 }
 
-// hasOtherCode reports whether a routine or one of a table's triggers has been replaced or dropped.
+// hasOtherCode reports whether a routine has been replaced or dropped. A replaced trigger fails the commit anyway.
 func hasOtherCode(was, is *catalog.Table) bool {
-	if was.Routine != nil {
-		return is == nil || is.Routine.Body != was.Routine.Body || is.Routine.Definer != was.Routine.Definer
-	}
-	return is != nil && slices.ContainsFunc(was.Triggers, func(old catalog.Trigger) bool {
-		return !slices.ContainsFunc(is.Triggers, func(now catalog.Trigger) bool {
-			return now.ID == old.ID && now.Function == old.Function && slices.Equal(now.Args, old.Args)
-		})
-	})
+	return was.Routine != nil && (is == nil || is.Routine.Body != was.Routine.Body || is.Routine.Definer != was.Routine.Definer)
 }
 
 // seesChangeBeyondCode reports whether any relation or type has got another definition since the call began.

@@ -182,14 +182,14 @@ func (s *Session) evalArguments(ctx context.Context, list []*pg.Node, types []da
 	if err != nil {
 		return nil, err
 	}
-	exprs, args := make([]*expr.Expr, len(list)), make([]datum.Datum, len(list))
-	for i, n := range list {
-		t := types[i]
+	exprs, err := s.bindArguments(env, binder, list)
+	if err != nil {
+		return nil, err
+	}
+	args := make([]datum.Datum, len(list))
+	for i, t := range types {
 		if t.Kind.IsReg() { // the statement looks the name up, as it does one that a client has sent
 			t.Kind = datum.Text
-		}
-		if exprs[i], err = s.bindArgument(env, binder, n); err != nil {
-			return nil, err
 		}
 		if exprs[i], err = binder.AssignExpr(exprs[i], "$"+strconv.Itoa(i+1), t); err != nil {
 			return nil, err
@@ -201,8 +201,8 @@ func (s *Session) evalArguments(ctx context.Context, list []*pg.Node, types []da
 	return args, env.EvalRow(args, exprs, nil, new(int))
 }
 
-// bindArgument binds one of EXECUTE. One that may call a routine is computed at once, by a query of its own.
-func (s *Session) bindArgument(env *expr.Env, binder *bind.Binder, n *pg.Node) (*expr.Expr, error) {
+// bindArguments binds those of EXECUTE. Those that may call a routine are computed at once, by one query, so that they share a snapshot.
+func (s *Session) bindArguments(env *expr.Env, binder *bind.Binder, list []*pg.Node) ([]*expr.Expr, error) {
 	schema, err := s.planner.schema(env.Context)
 	if err != nil {
 		return nil, err
@@ -210,11 +210,21 @@ func (s *Session) bindArgument(env *expr.Env, binder *bind.Binder, n *pg.Node) (
 	isRoutine := func(call *pg.FuncCall) bool {
 		return len(s.settings.Planner.Routines(schema).Find(bind.RelationName(call.Funcname))) > 0
 	}
-	if n.GetAConst() != nil || !syntax.Contains(n, isRoutine) || syntax.Contains(n, func(*pg.SubLink) bool { return true }) {
-		return binder.Untyped(n, nil, bind.Clause{Name: "EXECUTE parameters"})
+	exprs := make([]*expr.Expr, len(list))
+	var calls []*pg.Node
+	var places []int // of those, in the list
+	for i, n := range list {
+		if n.GetAConst() == nil && syntax.Contains(n, isRoutine) && !syntax.Contains(n, func(*pg.SubLink) bool { return true }) {
+			calls, places = append(calls, n), append(places, i)
+		} else if exprs[i], err = binder.Untyped(n, nil, bind.Clause{Name: "EXECUTE parameters"}); err != nil {
+			return nil, err
+		}
 	}
-	values := syntax.Select(n) // as VALUES it can have no aggregate and no set
-	values.GetSelectStmt().TargetList, values.GetSelectStmt().ValuesLists = nil, []*pg.Node{pg.MakeListNode([]*pg.Node{n})}
+	if calls == nil {
+		return exprs, nil
+	}
+	values := syntax.Select(calls[0]) // as VALUES it can have no aggregate and no set
+	values.GetSelectStmt().TargetList, values.GetSelectStmt().ValuesLists = nil, []*pg.Node{pg.MakeListNode(calls)}
 	statement, err := s.describe(env.Context, &query{tree: values})
 	if err != nil {
 		return nil, err
@@ -224,13 +234,18 @@ func (s *Session) bindArgument(env *expr.Env, binder *bind.Binder, n *pg.Node) (
 	if s.calls.env == nil {
 		s.block.statement = nil // it has ended
 	}
-	restrictedBy, countsAs, value := s.restrictedBy, s.countsAs, datum.Null
+	restrictedBy, countsAs := s.restrictedBy, s.countsAs
 	defer func() { s.restrictedBy, s.countsAs = restrictedBy, countsAs }()
 	_, err = s.runNested(env.Context, statement, nil, func(_ []expr.Field, row []datum.Datum) (bool, error) {
-		value = row[0].Clone()
-		return true, env.Reserve(value.Size())
+		for column, i := range places {
+			exprs[i] = expr.NewConst(row[column].Clone(), statement.Columns[column].Type)
+			if err := env.Reserve(row[column].Size()); err != nil {
+				return false, err
+			}
+		}
+		return true, nil
 	})
-	return expr.NewConst(value, statement.Columns[0].Type), err
+	return exprs, err
 }
 
 func deallocate(statements *statementSet, statement *pg.DeallocateStmt) (command string, err error) {

@@ -15,11 +15,8 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
 		CREATE TABLE times (id int PRIMARY KEY, at timestamptz, day date);
 		INSERT INTO times VALUES (1, '2020-01-01', '2020-01-01'), (2, 'infinity', '300000-01-01');
-		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
-		CREATE FUNCTION bumps() RETURNS int STABLE LANGUAGE sql AS 'SELECT n FROM t';
-		PREPARE gap(int, int) AS SELECT $1 - $2`)
+		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n'`)
 	for _, c := range []struct{ query, postgres string }{
-		{"EXECUTE gap(bump(), bumps())", "1"},
 		{"SELECT bump() FROM t FOR UPDATE", ""},
 		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
 		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},

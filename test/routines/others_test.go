@@ -79,3 +79,11 @@ func TestAHandlerEndsNoErrorOfOutdatedCode(t *testing.T) {
 		gives(t, caller, "SELECT id, why::text FROM archive", c.want)
 	}
 }
+
+func TestACancellationOutranksAnErrorThatAHandlerWouldTake(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Fails(pgerr.QueryCanceled, `DO $$DECLARE n int; BEGIN LOOP
+		BEGIN n := 1 / (pg_cancel_backend(pg_backend_pid())::int - 1); EXCEPTION WHEN division_by_zero THEN NULL; END;
+	END LOOP; END$$`)
+}
