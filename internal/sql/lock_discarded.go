@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -27,6 +29,20 @@ func (s *Session) lockDiscarded(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// controlBlock runs a statement such as BEGIN. If that keeps open what its query has done so far, the locks that
+// were left out because the query would end it are taken now. A failure rolls it back, as that of the DDL would have.
+func (s *Session) controlBlock(ctx context.Context, statement *pg.TransactionStmt) (command string, err error) {
+	was := s.block.kind
+	command, err = s.block.control(ctx, statement)
+	if err != nil || was != implicit || s.block.kind != explicit {
+		return command, err
+	}
+	if err = s.lockDiscarded(ctx); err != nil {
+		s.block.kind = implicit
+	}
+	return command, err
 }
 
 // lockAhead takes the lock of a block's TRUNCATE before that becomes due. To wait with the due lock
@@ -65,12 +81,31 @@ func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
 	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
 }
 
-// checkCopies follows DDL in a block that had locked so many tables before it. If the block has written, it may have
-// copied a table that the statement has only now locked, and discards. A write before the lock would have missed that copy.
-func (b *txnBlock) checkCopies(ctx context.Context, before int) error {
-	if b.txn == nil || !b.txn.HasDDL() || !b.locks.HasRunAWrite() {
+// checkCopies follows DDL in a block that had locked so many tables before it, and had the earlier private schema, or nil.
+// If the block has written, it may have copied what the statement discards. A write before the lock would have missed that copy.
+func (b *txnBlock) checkCopies(ctx context.Context, held int, earlier *catalog.Schema) error {
+	if b.privateSchema() == nil {
 		return nil
 	}
-	fenced := b.locks.Fenced()
-	return b.txn.CheckCopiesOf(ctx, fenced[min(before, len(fenced)):])
+	if err := b.txn.CheckSentWhole(); err != nil || !b.locks.HasRunAWrite() {
+		return err
+	}
+	return b.txn.CheckCopiesOf(ctx, b.locks.Fenced(), held, earlier)
+}
+
+// privateSchema returns that of the block's DDL, or nil if it has none.
+func (b *txnBlock) privateSchema() *catalog.Schema {
+	if b.txn == nil || !b.txn.HasDDL() {
+		return nil
+	}
+	return b.txn.PrivateSchema()
+}
+
+// noteLocks tells the transaction what a statement runs under, once that has its locks.
+func (s *Session) noteLocks(needs *statementLocks, takesSnapshot bool) {
+	var locked []catalog.TableID
+	if takesSnapshot && s.calls.view == nil { // otherwise it reads at a snapshot that may be older than the locks
+		locked = s.block.locks.Fenced()
+	}
+	s.block.txn.NoteLocks(locked, needs.usesRows && slices.ContainsFunc(needs.locks, func(l tablelock.Lock) bool { return l.Mode == tablelock.RowExclusive }))
 }
