@@ -9,4 +9,4 @@ Subject: Bugs that independent checks found.
 
 **The fix.** The block returns why the context has ended. A fault of the cluster is still reported as itself.
 
-**The test** is `TestACancellationOutranksAnErrorThatAHandlerWouldTake`. It cancels itself within the failing expression.
+**The test** is `TestACancellationOutranksAnErrorThatAHandlerWouldTake`. Its first form cancelled itself within the failing expression, and passed without the fix. It now lets that loop time out 20 times.

@@ -83,7 +83,8 @@ func TestAHandlerEndsNoErrorOfOutdatedCode(t *testing.T) {
 func TestACancellationOutranksAnErrorThatAHandlerWouldTake(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
-	conn.Fails(pgerr.QueryCanceled, `DO $$DECLARE n int; BEGIN LOOP
-		BEGIN n := 1 / (pg_cancel_backend(pg_backend_pid())::int - 1); EXCEPTION WHEN division_by_zero THEN NULL; END;
-	END LOOP; END$$`)
+	for range 20 { // most of the timeouts fall within the block
+		conn.Fails(pgerr.QueryCanceled, `SET LOCAL statement_timeout = 20;
+			DO 'BEGIN LOOP BEGIN PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN NULL; END; END LOOP; END'`)
+	}
 }
