@@ -20,7 +20,10 @@ type retiredIndex struct {
 	at        base.Timestamp // when the node learnt of that
 	succeeded bool           // another index stands for it
 	// unseen says that the node had no lease while the successor was made, so that there may have been yet another between them.
+	// Nothing in the successor tells: two REINDEXes look like one, and so does a rewrite with or without one.
 	unseen bool
+	// leftToCommit says that the block has lost locks, and need not look for that reason as long as commitLooksIn holds.
+	leftToCommit bool
 }
 
 // retiredBetween compares two definitions of a table. The later is nil if it has been dropped.
@@ -29,12 +32,13 @@ func retiredBetween(before, after *catalog.Table, skipsVersions bool) (retired [
 		if !guardsKeys(before, index.ID) || guardsKeys(after, index.ID) {
 			continue
 		}
-		r := retiredIndex{Index: index, table: before, succeeded: !guardsKeys(after, before.Primary().ID)}
-		if !r.succeeded {
+		rewritten := !guardsKeys(after, before.Primary().ID)
+		r := retiredIndex{Index: index, table: before, succeeded: rewritten}
+		if after != nil && !index.Primary {
 			for _, next := range after.Indexes {
-				if isInForce(next) && after.StandsFor(next, index) {
+				if isInForce(next) && !next.Primary && (rewritten || after.StandsFor(next, index)) { // a rewrite may change the keys' types
 					r.succeeded = true
-					r.unseen = r.unseen || skipsVersions && before.Index(next.ID) == nil && !next.SharesLocks(index)
+					r.unseen = r.unseen || skipsVersions && before.Index(next.ID) == nil
 				}
 			}
 		}
@@ -150,7 +154,19 @@ func (t *Txn) retiredBy(schema *catalog.Schema) []retiredIndex {
 	}
 	t.db.keyWatches.mu.Lock()
 	defer t.db.keyWatches.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(t.keyWatch.retired), func(r retiredIndex) bool { return r.version > schema.Published().Version })
+	return slices.DeleteFunc(slices.Clone(t.keyWatch.retired), func(r retiredIndex) bool {
+		return r.version > schema.Published().Version || r.leftToCommit && commitLooksIn(schema, r)
+	})
+}
+
+func (t *Txn) leaveToCommit(index *catalog.Index) {
+	t.db.keyWatches.mu.Lock()
+	defer t.db.keyWatches.mu.Unlock()
+	for i := range t.keyWatch.retired {
+		if r := &t.keyWatch.retired[i]; r.Index == index {
+			r.leftToCommit = true
+		}
+	}
 }
 
 func (t *Txn) forgetRetired(index *catalog.Index) {

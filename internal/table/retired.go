@@ -26,7 +26,7 @@ func (t *Txn) followIndexes(ctx context.Context, schema *catalog.Schema) error {
 	// Keys can be derived only from rows in their index's format. So some indexes come before a rewrite, and the others after it.
 	for _, r := range t.retiredBy(schema) {
 		if t.buffer.Find(t.db.compile(r.table)) != nil {
-			if err := t.leave(ctx, r); err != nil {
+			if err := t.leave(ctx, schema, r); err != nil {
 				return err
 			}
 		}
@@ -35,27 +35,33 @@ func (t *Txn) followIndexes(ctx context.Context, schema *catalog.Schema) error {
 		return err
 	}
 	for _, r := range t.retiredBy(schema) {
-		if err := t.leave(ctx, r); err != nil {
+		if err := t.leave(ctx, schema, r); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *Txn) leave(ctx context.Context, r retiredIndex) error {
+func (t *Txn) leave(ctx context.Context, schema *catalog.Schema, r retiredIndex) error {
 	lost, err := t.kv.HasLostFreeKeys(ctx)
-	if err == nil {
-		err = t.checkNoRivalIn(ctx, r, lost && !t.commitLooksIn(r))
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	leftToCommit := lost && commitLooksIn(schema, r)
+	if err := t.checkNoRivalIn(ctx, r, lost && !leftToCommit); err != nil {
+		return err
+	}
+	if leftToCommit { // the successor may yet be replaced in turn
+		t.leaveToCommit(r.Index)
+	} else {
 		t.forgetRetired(r.Index)
 	}
-	return err
+	return nil
 }
 
 // commitLooksIn reports whether a leader that has lost the locks looks in a retired index too, since its successor is LockedAs it.
-func (t *Txn) commitLooksIn(r retiredIndex) bool {
-	now := t.db.leases.Latest().TableByID(r.table.ID)
+func commitLooksIn(schema *catalog.Schema, r retiredIndex) bool {
+	now := schema.TableByID(r.table.ID)
 	return now != nil && slices.ContainsFunc(now.Indexes, func(next *catalog.Index) bool {
 		return isInForce(next) && next.LockedAs == r.ID && next.SharesLocks(r.Index)
 	})
