@@ -23,7 +23,7 @@ import (
 // bringUpToDate makes a table's buffered rows fit its definition at the commit. It gives them the
 // volatile defaults that they lack, and enforces the constraints that their statements did not know.
 func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table) error {
-	if err := cmp.Or(d.checkNewDefaults(buffered, table), d.checkReplacedDefaults(buffered, table), d.checkMovedColumns(buffered, table)); err != nil {
+	if err := cmp.Or(d.checkNewDefaults(buffered, table), d.checkReplacedDefaults(buffered, table), d.checkAssignedDefaults(buffered, table), d.checkMovedColumns(buffered, table)); err != nil {
 		return err
 	}
 	if first := d.used.firstWriteTo(buffered).shared; first != nil && first.Revision < table.CopiedAt { // buffered has forgotten that if it has followed a rewrite
@@ -160,7 +160,7 @@ func (t *Txn) fill(env *expr.Env, table *codec.Table, w *writeset.Write, row []d
 	if err := table.Decode(w.Row, row); err != nil || !table.LacksDefaults(stored.Columns) {
 		return err
 	}
-	if w.Base == nil && table.CannotFill(stored.Columns, t.used.mayHaveMissedDefault(w.Table, table.Table)) {
+	if w.Base == nil && (table.CannotFill(stored.Columns, t.used.mayHaveMissedDefault(w.Table, table.Table)) || t.db.defaultMarks.hasLater(table.ID, stored.Columns)) {
 		return errMissedDefault(table.Table)
 	}
 	if err := t.db.setDefaults(env, &t.eval.draws, table.Table, stored.Columns, row); err != nil {

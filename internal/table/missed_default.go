@@ -11,7 +11,7 @@ import (
 )
 
 func errMissedDefault(table *catalog.Table) error {
-	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: a default of relation %q has changed since the transaction inserted into it", table.Name).
+	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: a default of relation %q has changed since the transaction wrote to it", table.Name).
 		WithHint("The transaction might succeed if retried.")
 }
 
@@ -45,7 +45,7 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 		var replaced []int
 		former := map[int]*catalog.Column{}
 		for slot := range now.Columns {
-			if now.Columns[slot].DefaultAt > then.Revision || now.HasNewDefault(slot, then) {
+			if d.db.hasReplacedDefault(now, slot, then) {
 				replaced, former[slot] = append(replaced, slot), now.ConvertedUnder(d.eval.env, slot, then)
 			}
 		}
@@ -60,6 +60,11 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 		}
 	}
 	return err
+}
+
+// hasReplacedDefault reports whether a column has got a new default since an earlier definition, even if that is gone again.
+func (db *DB) hasReplacedDefault(now *catalog.Table, slot int, then *catalog.Table) bool {
+	return max(now.Columns[slot].DefaultAt, db.defaultMarks.defaultAt(now.ID, slot)) > then.Revision || now.HasNewDefault(slot, then)
 }
 
 // checkMovedColumns fails if an inserted row has a value in a column that may have been moved: since the first write, one

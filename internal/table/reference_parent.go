@@ -432,9 +432,10 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 	}
 	defer env.ReleaseTo(env.Held())
 	values := slices.Clone(row.Values)
+	keeps := func(slot int) bool { return r.next == nil && len(fk.Cleared) > 0 && !slices.Contains(fk.Cleared, slot) }
 	for i, slot := range fk.Columns {
 		switch column := &child.Columns[slot]; {
-		case r.next == nil && len(fk.Cleared) > 0 && !slices.Contains(fk.Cleared, slot):
+		case keeps(slot):
 		case action == catalog.Cascade:
 			next := expr.NewConst(r.next[i], fk.parent.Columns[fk.ParentColumns[i]].Type)
 			values[slot], err = (&expr.Expr{Op: expr.Cast, Type: column.Type, Args: []*expr.Expr{next}}).Eval(env, nil)
@@ -450,6 +451,11 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 		}
 	}
 	change.New = values
-	_, err = s.Replace(change, row.Ref, slices.Max(fk.Columns)+1)
+	done, err := s.Replace(change, row.Ref, slices.Max(fk.Columns)+1)
+	for _, slot := range fk.Columns {
+		if done && action == catalog.SetDefault && !keeps(slot) {
+			s.NoteDefault(child, slot)
+		}
+	}
 	return err
 }

@@ -212,7 +212,8 @@ func (t *Txn) convertRows(ctx context.Context, buffered *writeset.Table, table *
 		if old == nil {
 			return nil, nil
 		}
-		if table.MayHaveLostDefault(codec.RemainderOf(old, 0, 0).Columns, t.used.mayHaveMissedDefault(buffered, table.Table)) {
+		columns := codec.RemainderOf(old, 0, 0).Columns
+		if table.MayHaveLostDefault(columns, t.used.mayHaveMissedDefault(buffered, table.Table)) || t.db.defaultMarks.hasLater(table.ID, columns) {
 			return nil, errCannotFollow(table.Table)
 		}
 		env.Reset()

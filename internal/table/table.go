@@ -81,7 +81,8 @@ type DB struct {
 	wideMemory                            *quota.Quota // see wideRows
 	wideParts                             *quota.Quota
 
-	keyWatches keyWatches
+	keyWatches   keyWatches
+	defaultMarks defaultMarks
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64

@@ -190,7 +190,6 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
 		{"DROP TABLE log CASCADE; CREATE TABLE log (id int); BEGIN", "INSERT INTO log VALUES (1)", "COMMIT", "SELECT 1 - count(*) FROM log"},
 		{"CREATE TABLE child (id int REFERENCES t); COMMIT; BEGIN; INSERT INTO log SELECT id FROM t", "INSERT INTO t VALUES (2)", "DROP TABLE child; DROP TABLE t CASCADE; COMMIT", "SELECT 2 - count(*) FROM log"},
-		{"BEGIN; UPDATE t SET v = DEFAULT", "ALTER TABLE t ALTER v SET DEFAULT 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)
 		f.admin.Do(fmt.Sprintf("SET lock_timeout = '1min'; CREATE SCHEMA s%d; %s; %s", i, path, setup))

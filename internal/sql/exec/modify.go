@@ -103,6 +103,7 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 	if !result.Matched || !done || err != nil {
 		return nil, err
 	}
+	m.x.noteDefaults(request.Table, m.node.Set)
 	m.x.Tally.Add(request.Table, querystats.IndexRows, 1)
 	m.x.Tally.Add(request.Table, querystats.Updated, 1)
 	if result.Values == nil {
@@ -131,8 +132,18 @@ func (x *Execution) update(t *catalog.Table, old *table.Row, set []logical.Assig
 	if ok, err := x.Statement.Replace(change, old.Ref, width); !ok || err != nil {
 		return nil, err
 	}
+	x.noteDefaults(t, set)
 	x.Tally.Add(t, querystats.Updated, 1)
 	return dst, nil
+}
+
+// noteDefaults follows the update of a row.
+func (x *Execution) noteDefaults(t *catalog.Table, set []logical.Assignment) {
+	for _, assignment := range set {
+		if assignment.IsDefault {
+			x.Statement.NoteDefault(t, assignment.Slot)
+		}
+	}
 }
 
 func (x *Execution) finishWrites() error {

@@ -208,8 +208,9 @@ type Conflict struct {
 
 // An Assignment gives the column at a position of a table its new value.
 type Assignment struct {
-	Slot  int
-	Value *expr.Expr
+	Slot      int
+	Value     *expr.Expr
+	IsDefault bool // it was written as DEFAULT
 }
 
 // Modify updates or deletes the rows of Target that appear in Input. It yields the
