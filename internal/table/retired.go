@@ -78,7 +78,11 @@ func (t *Txn) leaveOwnRetired(ctx context.Context) error {
 			continue
 		}
 		for _, r := range retiredBetween(shared, t.ddl.schema.TableByID(rows.ID), false) {
-			if err := t.checkNoRivalIn(ctx, r, false); err != nil { // confirmReplaced asks for losses
+			lost, err := t.kv.HasLostFreeKeys(ctx)
+			if err == nil {
+				err = t.checkNoRivalIn(ctx, r, lost)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -24,9 +24,15 @@ func (t *Table) StandsFor(ix, earlier *Index) bool {
 	return ix.LockName() == earlier.LockName() || (still == nil || !still.State.Reads()) && ix.MayStandFor(earlier)
 }
 
-// MayStandFor reports whether StandsFor will hold if the earlier index is dropped.
+// MayStandFor reports whether StandsFor will hold if the earlier index is dropped. It is enough that their keys have
+// a column in common, since the new one may fold its case, have a wider type for it, or leave another out.
 func (ix *Index) MayStandFor(earlier *Index) bool {
-	return ix.LockName() == earlier.LockName() || slices.ContainsFunc(ix.Keys, func(key Key) bool { return key.Expr.Equal(earlier.Keys[0].Expr) })
+	return ix.LockName() == earlier.LockName() || slices.ContainsFunc(ix.Keys, func(key Key) bool { return slices.ContainsFunc(earlier.Keys, key.overlaps) })
+}
+
+func (k Key) overlaps(other Key) bool {
+	columns := other.Expr.Columns()
+	return k.Expr.Equal(other.Expr) || slices.ContainsFunc(k.Expr.Columns(), func(slot int) bool { return slices.Contains(columns, slot) })
 }
 
 // SharesLocks reports whether a lock on a value in one index keeps others from it in both.
