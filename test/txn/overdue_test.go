@@ -63,7 +63,7 @@ func TestAnImpatientStatementGivesUpOnACommitInDoubt(t *testing.T) {
 	}
 }
 
-// Each reads the row before it asks for its lock. See journal 3021.
+// It reads the row before it knows that it will ask for its lock. See journal 3365.
 func TestKnownBugAScanWaitsForACommitInDoubt(t *testing.T) {
 	t.Parallel()
 	node, of, end := startInDoubt(t)
@@ -71,7 +71,7 @@ func TestKnownBugAScanWaitsForACommitInDoubt(t *testing.T) {
 	conn := node.Connect()
 	conn.Fails(pgerr.LockNotAvailable, of("select from t where id = # and n >= 0 for update nowait"))
 	conn.Do("set statement_timeout = '2s'")
-	err := conn.Try("select from t for update skip locked")
+	err := conn.Try("select from t order by pad for update skip locked")
 	if err != nil && testcluster.Code(err) != pgerr.QueryCanceled {
 		t.Fatal(err)
 	}
