@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 )
 
@@ -99,6 +100,8 @@ func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *merge
 		secondary: !p.index.Primary || p.search != nil, windower: s.newWindower(p), wide: wideRows{txn: s.txn}, certain: p.Certain,
 	}
 	m.request.Count, m.streams = pushdown != nil, m.firstStreams[:0]
+	// A commit that changes an entry has its row locked. SERIALIZABLE would not learn that it has missed the commit.
+	m.request.SkipsOverdue = p.Lock.usesNewest() && p.Lock.Wait == txn.SkipLocked && s.txn.isolation != txn.Serializable && s.txn.db.reached(wire.V6)
 	if p.Reverse && len(spans) > 1 || m.windower != nil {
 		m.spans = slices.Clone(spans)
 	}

@@ -91,6 +91,7 @@ func (p *Prefetch) noteScans(requests []txn.Scan, lookup lookupPath) error {
 	}
 	for _, r := range requests {
 		r.MaxBytes, r.Ceiling = prefetchPageBytes, 2*prefetchPageBytes
+		r.SkipsOverdue = false // the page may go to another scan
 		if r.Count {
 			r.MaxExamined = prefetchExamined
 		}

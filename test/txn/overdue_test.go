@@ -63,6 +63,32 @@ func TestAnImpatientStatementGivesUpOnACommitInDoubt(t *testing.T) {
 	}
 }
 
+func TestAScanSkipsTheRowsOfACommitInDoubt(t *testing.T) {
+	t.Parallel()
+	node, of, end := startInDoubt(t)
+	conn := node.Connect()
+	conn.Do("set statement_timeout = '1min'")
+	for _, sql := range []string{
+		"select id from t # for update skip locked",
+		"select id from t # and n = 0 order by id desc for share skip locked",
+		"select id from t # and u > 0 order by u for update skip locked",
+	} {
+		sql = "select min(id), count(*) from (" + strings.Replace(sql, "#", "where true", 1) + ") s"
+		if got := conn.Rows(sql)[0]; got != "21|20" { // those on the other shard are just locked
+			t.Errorf("%s gave %s", sql, got)
+		}
+	}
+	if got := conn.Int("update t set n = 2 where id = (select id from t order by id limit 1 for update skip locked) returning id"); got != 21 {
+		t.Errorf("the first free row is %d", got)
+	}
+	conn.Do("set statement_timeout = '300ms'")
+	conn.Fails(pgerr.QueryCanceled, of("select from t where id <= #")) // it has not been left such a page
+	end()
+	if got := node.Connect().Int("select sum(n) from (select n from t for update skip locked) s"); got != 22 {
+		t.Errorf("after the commit the rows add up to %d", got)
+	}
+}
+
 // It reads the row before it knows that it will ask for its lock. See journal 3365.
 func TestKnownBugAScanWaitsForACommitInDoubt(t *testing.T) {
 	t.Parallel()

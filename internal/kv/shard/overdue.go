@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"context"
 	"errors"
+	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shard/rowcache"
 	"ledgerline/internal/kv/shardapi"
 )
 
@@ -29,6 +32,38 @@ func (l *leader) overdueHolder(req *shardapi.LockRequest, target shardapi.Lock) 
 		}
 	}
 	return shardapi.ID{}
+}
+
+// readPageAroundOverdue is readPage without the keys that overdue commits change. Their old versions could tear
+// such a commit, but to leave them out is what SKIP LOCKED does. The row cache must not learn from such a page.
+func (l *leader) readPageAroundOverdue(ctx context.Context, at base.Timestamp, scan *shardapi.Scan, answer *shardapi.Answer[shardapi.Page]) error {
+	if err := l.markServed(ctx, at); err != nil {
+		return err
+	}
+	spans := []shardapi.Span{scan.Span()}
+	var skipped []prefixList
+	var awaited []*intent
+	for _, in := range l.blockers(at, spans) {
+		if in.isOverdue() {
+			skipped = append(skipped, in.changes)
+		} else {
+			awaited = append(awaited, in)
+		}
+	}
+	if err := l.awaitEnds(ctx, awaited); err != nil {
+		return err
+	}
+	l.countRead(scan.Index, at)
+	begin := func(p *pageWriter) (bool, error) {
+		p.skipped = skipped
+		return p.takeHead(new(rowcache.Head))
+	}
+	return l.runUnlocking(func() error { return l.machine.scan(ctx, at, spans, scan, begin, answer) })
+}
+
+func (p *pageWriter) skips(key []byte) bool {
+	span := shardapi.PrefixSpan(p.scan.Index, key)
+	return slices.ContainsFunc(p.skipped, func(changes prefixList) bool { return changes.overlaps(span) })
 }
 
 // serveRead is serveAsLeader for a read. It also returns the Answer.Seen that goes with a redirect.

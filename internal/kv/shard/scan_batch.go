@@ -31,7 +31,7 @@ func (r *scanReader) closeReader() {
 }
 
 func isBatch(scans []shardapi.Scan) bool {
-	return len(scans) >= minBatchScans && !slices.ContainsFunc(scans, func(s shardapi.Scan) bool { return s.Search != nil })
+	return len(scans) >= minBatchScans && !slices.ContainsFunc(scans, func(s shardapi.Scan) bool { return s.Search != nil || s.SkipsOverdue })
 }
 
 func (h *Host) answerBatch(ctx context.Context, at base.Timestamp, scans []shardapi.Scan, answers []shardapi.Answer[shardapi.Page]) error {

@@ -106,6 +106,8 @@ type Scan struct {
 	Keys [][]byte
 	// OnlyTrims says that Pushdown may be left out, since it only makes values shorter. It is new in wire.V6.
 	OnlyTrims bool
+	// SkipsOverdue lets the leader leave out the keys of a commit whose outcome is overdue, and not wait for that. It is new in wire.V6.
+	SkipsOverdue bool
 }
 
 // Span returns the keys that the scan is over.
@@ -126,10 +128,10 @@ func (s *Scan) Wire(c *wire.Codec) {
 		wire.Int(c, &s.MaxExamined)
 		wire.Int(c, &s.Ceiling)
 	}
-	if c.Since(wire.V6, s.Search != nil || len(s.Keys) > 0 || s.OnlyTrims) {
+	if c.Since(wire.V6, s.Search != nil || len(s.Keys) > 0 || s.OnlyTrims || s.SkipsOverdue) {
 		wire.Optional(c, &s.Search)
 		wire.Slice(c, &s.Keys, (*wire.Codec).Bytes)
-		c.Bool(&s.OnlyTrims)
+		c.Flags(&s.OnlyTrims, &s.SkipsOverdue)
 	}
 }
 
