@@ -11,7 +11,7 @@ A read's redirect says the same. The gateway then gives 55P03 for `NOWAIT`, or o
 The replies use fields that a redirect left empty, so no format changes, and an older gateway just asks again.
 
 **Still open.** `SKIP LOCKED` waits in a scan: `TestKnownBugAScanWaitsForACommitInDoubt`. To read the old version would tear a commit, or show an entry without its row.
-Scans, lookups and the row cache would all have to leave those keys out. That was not tried: most such scans need the shard that is down anyway.
+Scans, lookups and the row cache would all have to leave those keys out. That was not tried: most such scans need the shard that is down anyway. [3365](3365-skip-locked-passes-an-overdue-commit.md) has since done it for scans.
 A read below a join or a sort does not know that its rows will be locked. A lone insert waits in its commit, and so does a lone update that builds on the commit before that is overdue.
 
 **Test.** `TestAnImpatientStatementGivesUpOnACommitInDoubt`.

@@ -1107,3 +1107,11 @@ This page is generated. [README.md](README.md) says how.
 | [3214](3214-no-split-after-many-dropped-indexes.md) | No shard could be split after 20,000 dropped indexes | current |
 | [3215](3215-a-restore-replaced-a-function.md) | A restore replaced a function of the same name | current |
 | [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | current |
+| [3360](3360-an-index-came-and-went-in-a-lapse.md) | An index came and went while a block's node had no lease | current |
+| [3361](3361-a-block-forgot-its-first-index.md) | A block that had lost its lock forgot its first index | current |
+| [3362](3362-a-blocks-own-reindex-hid-a-lost-lock.md) | A block's own REINDEX hid a lost lock | current |
+| [3363](3363-a-successor-with-other-keys.md) | A successor with other keys was not taken for one | current |
+| [3364](3364-an-update-kept-a-replaced-default.md) | An open update committed a replaced default | current |
+| [3365](3365-skip-locked-passes-an-overdue-commit.md) | A scan with SKIP LOCKED waited for an overdue commit | current |
+| [3366](3366-defaults-came-and-went-in-an-upgrade.md) | An open insert missed a default during an upgrade | current |
+| [3367](3367-holding-the-safe-point-for-an-old-insert.md) | Holding the safe point for an old insert costs too much | current |
