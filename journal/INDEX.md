@@ -1115,3 +1115,4 @@ This page is generated. [README.md](README.md) says how.
 | [3365](3365-skip-locked-passes-an-overdue-commit.md) | A scan with SKIP LOCKED waited for an overdue commit | current |
 | [3366](3366-defaults-came-and-went-in-an-upgrade.md) | An open insert missed a default during an upgrade | current |
 | [3367](3367-holding-the-safe-point-for-an-old-insert.md) | Holding the safe point for an old insert costs too much | current |
+| [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -21,7 +22,12 @@ type Deferrable struct {
 type deferral struct {
 	all, deferAll bool // whether ALL has been set, and to what
 	named         map[Deferrable]bool
+	from          int       // how many writes came before it
+	previous      *deferral // under which the last of those was made, or a later one
 }
+
+// deferralBytes is about what a deferral takes, and each of its names.
+const deferralBytes = 96
 
 // defers reports whether a deferrable constraint is checked at the commit only. d may be nil.
 func (d *deferral) defers(c Deferrable, initially bool) bool {
@@ -39,8 +45,29 @@ func (k *keyChecks) defers(fk *catalog.ForeignKey) bool {
 }
 
 // defersUnique is always true of the second index that a deferrable constraint has during a REINDEX.
-func (k *keyChecks) defersUnique(ix *codec.Index) bool {
-	return ix.Deferrable && (!ix.Constraint || k.deferral.defers(Deferrable{Unique: ix.FullName()}, ix.InitiallyDeferred))
+func (k *keyChecks) defersUnique(ix *codec.Index) bool { return k.deferral.defersUnique(ix) }
+
+func (d *deferral) defersUnique(ix *codec.Index) bool {
+	return ix.Deferrable && (!ix.Constraint || d.defers(Deferrable{Unique: ix.FullName()}, ix.InitiallyDeferred))
+}
+
+// A period is a time in a transaction, by the numbers of writes that came before its start and its end.
+type period struct{ start, end int }
+
+// whenImmediate returns the periods in which the transaction has checked and locked its values in a unique index, in order.
+func (k *keyChecks) whenImmediate(ix *codec.Index) (periods []period) {
+	end := math.MaxInt
+	for d := k.deferral; d != nil; d = d.previous {
+		if !d.defersUnique(ix) {
+			periods = append(periods, period{d.from, end})
+		}
+		end = d.from
+	}
+	if initial := (*deferral)(nil); !initial.defersUnique(ix) {
+		periods = append(periods, period{0, end})
+	}
+	slices.Reverse(periods)
+	return periods
 }
 
 // SetConstraints runs SET CONSTRAINTS, for some constraints or, with nil, for all. One that
@@ -60,6 +87,12 @@ func (t *Txn) SetConstraints(ctx context.Context, constraints []Deferrable, defe
 	if !deferred && t.buffer.Len() > 0 {
 		isMeant := func(c Deferrable) bool { return constraints == nil || slices.Contains(constraints, c) }
 		if err := t.withOwnEnv(ctx, func(s *Statement) error { return s.checkDeferred(ctx, isMeant) }); err != nil {
+			return err
+		}
+	}
+	if next.from = t.buffer.Len(); next.from > 0 {
+		next.previous = t.keyChecks.deferral
+		if err := t.buffer.Charge(deferralBytes * (1 + len(next.named))); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
@@ -17,15 +18,29 @@ import (
 // No write is left of that. So the commit has a check of the key, for which its shard confirms the lock.
 // It also leaves a mark, for any block that had the key before and has lost its lock.
 
+// A replacedWrite has a row that the transaction has written again.
+type replacedWrite struct {
+	*writeset.Write
+	position, replacedAt int
+}
+
+// standsIn reports whether the row was there in one of some periods, which are in order.
+func (w replacedWrite) standsIn(periods []period) bool {
+	i := sort.Search(len(periods), func(i int) bool { return periods[i].end > w.position })
+	return i < len(periods) && periods[i].start <= w.replacedAt
+}
+
 // addGivenUpKeys adds those checks, for the keys and unique values that the transaction has taken and no longer has.
 func (d *derivation) addGivenUpKeys() error {
 	if d.autocommit { // its locks end with it, so no client relies on them
 		return nil
 	}
-	replaced := map[*writeset.Table][]*writeset.Write{}
+	replaced := map[*writeset.Table][]replacedWrite{}
 	for position := range d.buffer.Len() {
-		if w := d.buffer.At(position); w.Row != nil && w.Superseded() {
-			replaced[w.Table] = append(replaced[w.Table], w)
+		if previous := d.buffer.At(position).Previous(); previous != writeset.None {
+			if w := d.buffer.At(previous); w.Row != nil {
+				replaced[w.Table] = append(replaced[w.Table], replacedWrite{w, previous, position})
+			}
 		}
 	}
 	for _, buffered := range d.buffer.Tables() {
@@ -40,7 +55,7 @@ func (d *derivation) addGivenUpKeys() error {
 			return err
 		}
 		for _, index := range table.Secondary {
-			if index.Unique && index.Published && index.State.Inserts() && !index.ForTarget && !d.keyChecks.defersUnique(index) {
+			if index.Unique && index.Published && index.State.Inserts() && !index.ForTarget {
 				if err := d.addGivenUp(index, replaced[buffered]); err != nil {
 					return err
 				}
@@ -51,13 +66,16 @@ func (d *derivation) addGivenUpKeys() error {
 }
 
 // addGivenUp checks the keys that some replaced writes took in an index, unless the batch has a write of them.
-func (d *derivation) addGivenUp(index *codec.Index, replaced []*writeset.Write) error {
-	givenUp := map[string]bool{}
+func (d *derivation) addGivenUp(index *codec.Index, replaced []replacedWrite) error {
+	givenUp, immediate := map[string]bool{}, d.keyChecks.whenImmediate(index)
 	for _, w := range replaced {
 		if index.Primary {
 			if w.Base == nil {
 				givenUp[string(w.Key)] = true
 			}
+			continue
+		}
+		if !w.standsIn(immediate) { // it has had no lock, and may well have been a duplicate
 			continue
 		}
 		d.limitWork(index)

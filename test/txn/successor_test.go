@@ -63,3 +63,38 @@ func TestABlockThatHasLostItsLockLooksInAnIndexThatItRetires(t *testing.T) {
 		}
 	}
 }
+
+// What counts is whether the constraint was immediate while a block had the value, and not whether it is at the commit.
+func TestADeferrableValueIsALockOnlyWhileItsConstraintIsImmediate(t *testing.T) {
+	t.Parallel()
+	_, node, conn := startWithGateway(t, 1)
+	holder := node.Connect()
+	const (
+		take, giveUp, retry = "insert into t values (#, 7);", "delete from t where id = #;", pgerr.SerializationFailure
+		deferred, immediate = "set constraints all deferred;", "set constraints all immediate;"
+	)
+	for _, c := range []struct {
+		first, rival, then string
+		want               pgerr.Code
+	}{
+		{take, take + giveUp + deferred, giveUp, retry},
+		{take, take + giveUp, giveUp + deferred, retry},
+		{take, deferred + take + immediate + deferred + giveUp, giveUp, retry},
+		{take + "savepoint s;" + deferred + "rollback to s", take + giveUp, deferred + giveUp, retry},
+
+		{take, deferred + take + giveUp + immediate, giveUp, ""},
+		{deferred + "insert into t values (#, 0); update t set u = 5 where id = #", "", "", ""},
+		{deferred + "insert into t values (#, 0); update t set u = 5 where id = #", "", immediate, ""},
+		{take + deferred + "update t set u = 0 where id = #; update t set u = 5 where id = #", "", "", ""},
+	} {
+		conn.Do("drop table if exists t; create table t (id int primary key, u int constraint old unique deferrable); insert into t values (0, 0)")
+		holder.Do("begin;" + strings.ReplaceAll(c.first, "#", "1"))
+		conn.Do("alter table t add unique (u) deferrable")
+		conn.Do("alter table t drop constraint old")
+		conn.Do("begin;" + strings.ReplaceAll(c.rival, "#", "2") + "commit")
+		if err := holder.Try(strings.ReplaceAll(c.then, "#", "1") + "commit"); testcluster.Code(err) != c.want {
+			t.Errorf("%q, then another's %q: %q and the commit gave %v, want the code %q", c.first, c.rival, c.then, err, c.want)
+		}
+		holder.Do("rollback")
+	}
+}
