@@ -90,7 +90,8 @@ func (t *Txn) SetConstraints(ctx context.Context, constraints []Deferrable, defe
 			return err
 		}
 	}
-	if next.from = t.buffer.Len(); next.from > 0 {
+	next.from = t.buffer.Len()
+	if next.from > 0 {
 		next.previous = t.keyChecks.deferral
 		if err := t.buffer.Charge(deferralBytes * (1 + len(next.named))); err != nil {
 			return err
