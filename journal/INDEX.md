@@ -329,6 +329,7 @@ This page is generated. [README.md](README.md) says how.
 | [2533](2533-a-build-waited-for-a-full-log.md) | A build waited for a log that had no space | current |
 | [2583](2583-a-cold-start-waits-for-a-lost-node.md) | A restart of all nodes waits for one that was lost just before | current. The wait remains |
 | [2803](2803-a-start-without-its-store-erased-the-log.md) | A start without its store erased the log | current |
+| [3387](3387-a-third-voter-was-reported-too-soon.md) | A third voter was reported too soon | current |
 
 ## Placement and leadership
 
@@ -530,6 +531,7 @@ This page is generated. [README.md](README.md) says how.
 | [2813](2813-a-short-run-without-hooks-reached-no-race.md) | A short run without hooks reached no rare race | current |
 | [3150](3150-a-check-of-the-fault-tests-since-the-release.md) | A check of the fault tests that changed since the release | current |
 | [3217](3217-nodes-of-unit-tests-shared-a-directory.md) | The nodes of some unit tests shared one scratch directory | current |
+| [3386](3386-three-easings-undone.md) | Three easings undone | current |
 
 ## Benchmarks and runs on separate machines
 
@@ -1107,6 +1109,21 @@ This page is generated. [README.md](README.md) says how.
 | [3214](3214-no-split-after-many-dropped-indexes.md) | No shard could be split after 20,000 dropped indexes | current |
 | [3215](3215-a-restore-replaced-a-function.md) | A restore replaced a function of the same name | current |
 | [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | current |
+| [3300](3300-judge-a-copy-by-its-columns.md) | A copy from before any lock lost a write | current |
+| [3301](3301-a-begin-after-a-drop-and-a-create.md) | A BEGIN after a DROP and a CREATE kept no writer out | current |
+| [3302](3302-a-write-between-a-drop-and-a-create.md) | A write between a DROP and a CREATE is still dropped | current |
+| [3303](3303-a-client-moved-a-part-of-a-row.md) | A client moved a row without its new column | current |
+| [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
+| [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
+| [3342](3342-an-increment-ended-within-a-commit.md) | An increment that ended within a commit lost a dropped sequence's value | current |
+| [3343](3343-a-backup-leaves-a-record.md) | An increment followed a plain backup of a copy | current |
+| [3344](3344-a-lost-manifest-looked-like-an-interruption.md) | A lost manifest looked like an interruption | current |
+| [3345](3345-a-restore-kept-a-roles-own-rights.md) | A restore kept the rights of a role that existed | current |
+| [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
+| [3347](3347-a-backup-lacked-a-routine.md) | A backup lacked a routine with a sequence in a default | current |
+| [3348](3348-an-import-computed-in-utc.md) | An import computed in UTC | current |
+| [3349](3349-a-restore-heeded-the-output-style.md) | A restore heeded its session's output style | current |
+| [3350](3350-rows-that-ran-together-alike.md) | Rows without a key ran together alike | current |
 | [3360](3360-an-index-came-and-went-in-a-lapse.md) | An index came and went while a block's node had no lease | current |
 | [3361](3361-a-block-forgot-its-first-index.md) | A block that had lost its lock forgot its first index | current |
 | [3362](3362-a-blocks-own-reindex-hid-a-lost-lock.md) | A block's own REINDEX hid a lost lock | current |
@@ -1116,3 +1133,9 @@ This page is generated. [README.md](README.md) says how.
 | [3366](3366-defaults-came-and-went-in-an-upgrade.md) | An open insert missed a default during an upgrade | current |
 | [3367](3367-holding-the-safe-point-for-an-old-insert.md) | Holding the safe point for an old insert costs too much | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
+| [3380](3380-one-of-two-members-ends-an-epoch.md) | One of two members ends an epoch | current |
+| [3381](3381-a-drop-stopped-every-full-node.md) | A drop stopped every full node | current |
+| [3382](3382-deletions-took-the-whole-reserve.md) | Deletions took the whole reserve | current |
+| [3383](3383-a-disk-without-inodes.md) | A disk without inodes counted as hung | current |
+| [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
+| [3385](3385-one-cut-link.md) | One cut link fails statements | current |

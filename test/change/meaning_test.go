@@ -188,8 +188,7 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
 		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
-		{"DROP TABLE log CASCADE; CREATE TABLE log (id int); BEGIN", "INSERT INTO log VALUES (1)", "COMMIT", "SELECT 1 - count(*) FROM log"},
-		{"CREATE TABLE child (id int REFERENCES t); COMMIT; BEGIN; INSERT INTO log SELECT id FROM t", "INSERT INTO t VALUES (2)", "DROP TABLE child; DROP TABLE t CASCADE; COMMIT", "SELECT 2 - count(*) FROM log"},
+		{"BEGIN; ALTER TABLE t DROP v", "UPDATE t SET v = 2", "ALTER TABLE t ADD v int; COMMIT", "SELECT count(*) FROM t WHERE v IS NULL"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)
 		f.admin.Do(fmt.Sprintf("SET lock_timeout = '1min'; CREATE SCHEMA s%d; %s; %s", i, path, setup))

@@ -29,6 +29,7 @@
 //   - clock.fast, clock.slow: Its raw clock gains or loses 100 ppm, so two nodes can be at the bound.
 //   - clock.stopped: Its raw clock stands still, and no other clock shows it, as on a frozen virtual machine.
 //   - clock.suspended: Its raw clock stands still, and its boot clock jumps ahead, as after a suspension.
+//   - clock.keep-members: As the timekeeper, it is late for ever in giving the time quorum other members.
 //   - clock.relays: It asks the time quorum through a relay, however small the cluster is.
 //   - clock.long-lead: It reads keys 30 ms ahead of a snapshot whose round is under way, as if that were very slow.
 //   - clock.stepped: Its wall clock steps forward by 50 ms.
@@ -68,6 +69,7 @@
 //     narrow for its sequence, as 4942465 allowed.
 //   - feed.brief-logs: The shards' change logs outlast its change feeds by only 3 s.
 //   - relay.always: Jobs reach the nodes through relays, as they do beyond 16 nodes.
+//   - shard.keep-locks: Its shards take no locks from a transaction whose gateway is silent.
 //   - shard.small-validations: The check of a read from a dropped index takes four keys at a time, and queues only 16 KB of
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
@@ -172,6 +174,7 @@
 //   - shard.before-prepare: A call has arrived.
 //   - shard.after-prepare: A call's prepare results are committed, and not yet sent.
 //   - shard.shared: A replica applies a commit that it shares with other shards.
+//   - store.discarding: The store is about to delete a shard's part of a dropped index.
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.

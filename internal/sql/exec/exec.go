@@ -92,6 +92,9 @@ func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 		x.columns = p.Copy.Columns
 	}
 	x.plan, x.Env.Subqueries = p, x
+	if err := x.checkNotMoving(); err != nil {
+		return err
+	}
 	if len(p.InnerParams) > 0 {
 		x.Env.Params = append(slices.Clip(x.Env.Params[:len(p.Parameters)]), make([]datum.Datum, len(p.InnerParams))...)
 	}
@@ -316,7 +319,7 @@ func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {
 	case *plan.Insert:
 		return x.insert(node)
 	case *plan.Modify:
-		return x.modify(node)
+		return x.openModify(node)
 	case *plan.ModifyJoined:
 		return x.modifyJoined(node)
 	case *plan.Explain:
