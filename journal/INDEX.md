@@ -1133,6 +1133,7 @@ This page is generated. [README.md](README.md) says how.
 | [3366](3366-defaults-came-and-went-in-an-upgrade.md) | An open insert missed a default during an upgrade | current |
 | [3367](3367-holding-the-safe-point-for-an-old-insert.md) | Holding the safe point for an old insert costs too much | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
+| [3369](3369-a-block-trusted-an-old-safe-point.md) | A block trusted its node's old safe point | current |
 | [3380](3380-one-of-two-members-ends-an-epoch.md) | One of two members ends an epoch | current |
 | [3381](3381-a-drop-stopped-every-full-node.md) | A drop stopped every full node | current |
 | [3382](3382-deletions-took-the-whole-reserve.md) | Deletions took the whole reserve | current |

@@ -68,6 +68,7 @@ type keyWatch struct {
 	// has been collected before, nor outlast the node's lease. So all the traces are there only while the safe point is below pinnedAt.
 	pin      *txn.Txn
 	pinnedAt base.Timestamp
+	lapses   uint64 // the node's, at that time
 }
 
 // watchKeys comes before a statement locks the keys that it has taken in a table.
@@ -99,7 +100,7 @@ func (w *keyWatch) watches(id catalog.TableID) bool {
 
 func (w *keyWatch) pinIfExposed(db *DB, schema *catalog.Schema, now base.Timestamp) {
 	if w.pin == nil && slices.ContainsFunc(w.tables, func(then *catalog.Table) bool { return mayLoseLocks(then, schema.TableByID(then.ID)) }) {
-		w.pin, w.pinnedAt = db.txns.Begin(txn.ReadCommitted), now
+		w.pin, w.pinnedAt, w.lapses = db.txns.Begin(txn.ReadCommitted), now, db.leases.Lapses()
 		w.pin.SetSnapshot(max(db.txns.SafePoint(), 1))
 	}
 }
@@ -177,10 +178,11 @@ func (t *Txn) forgetRetired(index *catalog.Index) {
 }
 
 // hasKeptTraces reports whether the pin has kept all that rivals have left in indexes which replaced others.
+// After a lapse the node cannot say so, since it may not have heard yet where the safe point has got to.
 func (t *Txn) hasKeptTraces() bool {
 	t.db.keyWatches.mu.Lock()
 	defer t.db.keyWatches.mu.Unlock()
-	return t.db.txns.SafePoint() < t.keyWatch.pinnedAt
+	return t.db.txns.SafePoint() < t.keyWatch.pinnedAt && !t.db.leases.LapsedSince(t.keyWatch.lapses)
 }
 
 func (t *Txn) endKeyWatch() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
@@ -107,12 +108,38 @@ func (t *Txn) checkNoRivalIn(ctx context.Context, r retiredIndex, lost bool) err
 		if err != nil && !pgerr.Is(err, pgerr.SnapshotTooOld) {
 			return err
 		}
-		complete := err == nil && !r.unseen && (keys.Since >= t.db.txns.SafePoint() || keys.Rerouted && t.hasKeptTraces())
+		complete := err == nil && !r.unseen
+		if complete && r.succeeded && (!keys.Rerouted || !t.hasKeptTraces()) {
+			if complete, err = t.db.retains(ctx, traces, keys.Since); err != nil {
+				return err
+			}
+		}
 		if !complete && r.succeeded || slices.ContainsFunc(found, func(e txn.LockedEntry) bool { return e.Changed > keys.Since }) {
 			return errKeyInDoubt(r.table)
 		}
 		return nil
 	})
+}
+
+// retains reports whether the shards of some traces still have all versions since a time. The node's own safe point may be behind theirs.
+func (db *DB) retains(ctx context.Context, traces []txn.Lock, since base.Timestamp) (bool, error) {
+	if since < db.txns.SafePoint() {
+		return false, nil
+	}
+	var marks []txn.Key
+	for _, trace := range traces {
+		if trace.Index == store.ReferenceIndex {
+			marks = append(marks, trace.Key)
+		}
+	}
+	reader := db.txns.Begin(txn.ReadCommitted)
+	defer reader.Rollback()
+	reader.SetSnapshot(since)
+	_, err := reader.Get(ctx, nil, marks)
+	if pgerr.Is(err, pgerr.SnapshotTooOld) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func errKeyInDoubt(table *catalog.Table) error {

@@ -128,3 +128,34 @@ func TestABlockThatHasLostItsLockDoesNotForgetItsFirstIndex(t *testing.T) {
 	holder.Fails(pgerr.SerializationFailure, "commit")
 	bystander.Do("commit")
 }
+
+// In a lapse the node does not hold garbage collection back, and afterwards it may not know at once what has been collected.
+func TestABlockDoesNotTrustAnOldSafePoint(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Flags: []string{"--lease", "10s", "--retention", "1s"}})
+	gateway := cluster.Node(int(cluster.Nodes[0].Connect().Int("select id from ledgerline.nodes order by replicas limit 1")))
+	conn := cluster.Node(int(gateway.ID)%4 + 1).Connect()
+	holders := map[string]*testcluster.Conn{"kept": gateway.Connect(), "rebuilt": gateway.Connect()}
+	for table, holder := range holders {
+		in := strings.NewReplacer("@", table).Replace
+		holder.Do(in("create table @ (id int primary key, u int); create unique index @_old on @ (u); insert into @ values (0, 0)"))
+		holder.Do(in("begin; insert into @ values (7, 7)"))
+		for _, sql := range []string{"create unique index @_u on @ (u)", "drop index @_old", "insert into @ values (8, 7)", "delete from @ where u = 7"} {
+			conn.Do(in(sql))
+		}
+	}
+	gateway.SetFault("txn.deaf-limits", true)
+	gateway.SetFault("cut-etcd", true)
+	outlastRetention(t, conn)
+	collected := cluster.Node(int(conn.Int("select min(leader) from ledgerline.shards"))).Point("shard.collected")
+	collected.AwaitHits(collected.Hits() + 2)
+	conn.Do("vacuum full")
+	gateway.SetFault("cut-etcd", false)
+	gateway.AwaitServing()
+	conn.Do("reindex index rebuilt_u")
+	for table, holder := range holders {
+		if err := holder.Try("commit"); testcluster.Code(err) != pgerr.SerializationFailure {
+			t.Errorf("the block on table %s got %v", table, err)
+		}
+	}
+}

@@ -82,7 +82,7 @@
 //   - backfill.small-disk, spool.disk-full, backfill.disk-full: A build finds its disk full: in the estimate, while
 //     spilling, or while receiving files.
 //   - lease.never-adopt: It stays alive, but learns of no new schema version.
-//   - catalog.deaf, lease.deaf-tracker, change.deaf-owner: Its watch on the catalog, on leases or on jobs falls silent.
+//   - catalog.deaf, lease.deaf-tracker, change.deaf-owner, txn.deaf-limits: Its watch on the catalog, on leases, on jobs or on the safe point falls silent.
 //
 // These are emulations, with limits. cut-to, cut-from and net.delay do not touch etcd's traffic. The disk switches reach
 // the Raft log, the store and temporary files, but not the embedded etcd's files or the node's identity. disk.volatile

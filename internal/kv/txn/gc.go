@@ -59,7 +59,7 @@ func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldest
 				if change.Key == periodKey {
 					period, _ := strconv.ParseInt(string(change.Value), 10, 64)
 					retentionSeconds.Set(time.Duration(period).Seconds())
-				} else if change.Key == limitsKey && wire.Unmarshal(change.Value, &limits) == nil {
+				} else if change.Key == limitsKey && wire.Unmarshal(change.Value, &limits) == nil && !fault.On("txn.deaf-limits") {
 					db.host.SetGCLimits(limits)
 					db.safePoint.Store(max(db.safePoint.Load(), int64(limits.SafePoint)))
 					db.resolvedBefore.Store(max(db.resolvedBefore.Load(), int64(limits.ResolvedBefore)))
