@@ -1113,6 +1113,17 @@ This page is generated. [README.md](README.md) says how.
 | [3301](3301-a-begin-after-a-drop-and-a-create.md) | A BEGIN after a DROP and a CREATE kept no writer out | current |
 | [3302](3302-a-write-between-a-drop-and-a-create.md) | A write between a DROP and a CREATE is still dropped | current |
 | [3303](3303-a-client-moved-a-part-of-a-row.md) | A client moved a row without its new column | current |
+| [3320](3320-namesakes-of-built-in-functions.md) | A user's function was taken for a built-in one of its name | current |
+| [3321](3321-a-respelled-default-was-refused.md) | A parameter's default that was only respelled was refused | current |
+| [3322](3322-an-unneeded-subquery-drew-a-value.md) | An unneeded subquery drew from a sequence | current |
+| [3323](3323-one-time-for-a-whole-statement.md) | Parts of a statement had times of their own | current |
+| [3324](3324-costly-columns-move-too.md) | A view's column with a subquery or a user's function failed on a skipped row | current |
+| [3325](3325-a-dumped-string-keeps-its-calls.md) | A dumped recursive body could be redirected | current |
+| [3326](3326-a-check-kept-an-old-argument.md) | A check kept a function's old default argument | current |
+| [3327](3327-a-setting-stopped-the-recheck.md) | A subquery that read a setting was not checked again as a join | current |
+| [3328](3328-a-triggers-condition-saw-its-own-statement.md) | A trigger's condition saw what its statement had written | current |
+| [3329](3329-a-handler-swallowed-a-migration.md) | A trigger's statement did not fit the schema after a migration | current |
+| [3330](3330-a-handler-swallowed-an-outage.md) | A handler caught an outage | current |
 | [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
 | [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
 | [3342](3342-an-increment-ended-within-a-commit.md) | An increment that ended within a commit lost a dropped sequence's value | current |
