@@ -1151,3 +1151,10 @@ This page is generated. [README.md](README.md) says how.
 | [3383](3383-a-disk-without-inodes.md) | A disk without inodes counted as hung | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [3385](3385-one-cut-link.md) | One cut link fails statements | current |
+| [3400](3400-others-caught-our-limits.md) | A handler for OTHERS caught our own limits | current |
+| [3401](3401-a-handler-ended-an-error-of-outdated-code.md) | A handler ended an error of outdated code | current |
+| [3402](3402-a-batched-copy-met-a-new-column.md) | A batched COPY ended at a new column | current |
+| [3403](3403-a-columns-collation-was-not-listed.md) | The information schema lacked a column's collation | current |
+| [3404](3404-corners-that-are-left.md) | Two corners still differ from PostgreSQL | current |
+| [3405](3405-a-timeout-let-a-caught-error-escape.md) | A timeout let a caught error escape | current |
+| [3406](3406-arguments-of-execute-saw-each-other.md) | An argument of EXECUTE saw another's write | current |
