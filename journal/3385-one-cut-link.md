@@ -13,4 +13,4 @@ A gateway calls only a shard's leader. The bug is open, and nothing was built. W
 | Move the leadership to a replica that both reach | The balancer would move it back, and a dying gateway would cause elections. |
 | Have `/ready` fail | It would fail on both nodes, and on every node that suspects a dead leader. |
 
-Test: `TestKnownBugOneCutLinkFailsStatements`.
+Test: `TestKnownBugOneCutLinkFailsStatements`. Its first form failed now and then, when the gateway was the timekeeper: the leader then lost the time, and handed its shard on.
