@@ -20,7 +20,10 @@ type retiredIndex struct {
 	at        base.Timestamp // when the node learnt of that
 	succeeded bool           // another index stands for it
 	// unseen says that the node had no lease while the successor was made, so that there may have been yet another between them.
+	// Nothing in the successor tells: two REINDEXes look like one, and so does a rewrite with or without one.
 	unseen bool
+	// leftToCommit says that the block has lost locks, and need not look for that reason as long as commitLooksIn holds.
+	leftToCommit bool
 }
 
 // retiredBetween compares two definitions of a table. The later is nil if it has been dropped.
@@ -29,12 +32,13 @@ func retiredBetween(before, after *catalog.Table, skipsVersions bool) (retired [
 		if !guardsKeys(before, index.ID) || guardsKeys(after, index.ID) {
 			continue
 		}
-		r := retiredIndex{Index: index, table: before, succeeded: !guardsKeys(after, before.Primary().ID)}
-		if !r.succeeded {
+		rewritten := !guardsKeys(after, before.Primary().ID)
+		r := retiredIndex{Index: index, table: before, succeeded: rewritten}
+		if after != nil && !index.Primary {
 			for _, next := range after.Indexes {
-				if isInForce(next) && after.StandsFor(next, index) {
+				if isInForce(next) && !next.Primary && (rewritten || after.StandsFor(next, index)) { // a rewrite may change the keys' types
 					r.succeeded = true
-					r.unseen = r.unseen || skipsVersions && before.Index(next.ID) == nil && !next.SharesLocks(index)
+					r.unseen = r.unseen || skipsVersions && before.Index(next.ID) == nil
 				}
 			}
 		}
@@ -64,6 +68,7 @@ type keyWatch struct {
 	// has been collected before, nor outlast the node's lease. So all the traces are there only while the safe point is below pinnedAt.
 	pin      *txn.Txn
 	pinnedAt base.Timestamp
+	lapses   uint64 // the node's, at that time
 }
 
 // watchKeys comes before a statement locks the keys that it has taken in a table.
@@ -95,7 +100,7 @@ func (w *keyWatch) watches(id catalog.TableID) bool {
 
 func (w *keyWatch) pinIfExposed(db *DB, schema *catalog.Schema, now base.Timestamp) {
 	if w.pin == nil && slices.ContainsFunc(w.tables, func(then *catalog.Table) bool { return mayLoseLocks(then, schema.TableByID(then.ID)) }) {
-		w.pin, w.pinnedAt = db.txns.Begin(txn.ReadCommitted), now
+		w.pin, w.pinnedAt, w.lapses = db.txns.Begin(txn.ReadCommitted), now, db.leases.Lapses()
 		w.pin.SetSnapshot(max(db.txns.SafePoint(), 1))
 	}
 }
@@ -122,6 +127,7 @@ func (db *DB) noteSchema(leased, schema *catalog.Schema, now base.Timestamp) {
 	all.schema = schema
 	all.recent = slices.DeleteFunc(all.recent, func(r retiredIndex) bool { return r.at < db.txns.SafePoint() })
 	known, skipsVersions := len(all.recent), schema.Version > before.Version+1
+	db.defaultMarks.note(before, schema)
 	for _, table := range before.Tables() {
 		if after := schema.TableByID(table.ID); after != nil && after != table {
 			for _, r := range retiredBetween(table, after, skipsVersions) {
@@ -150,7 +156,19 @@ func (t *Txn) retiredBy(schema *catalog.Schema) []retiredIndex {
 	}
 	t.db.keyWatches.mu.Lock()
 	defer t.db.keyWatches.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(t.keyWatch.retired), func(r retiredIndex) bool { return r.version > schema.Published().Version })
+	return slices.DeleteFunc(slices.Clone(t.keyWatch.retired), func(r retiredIndex) bool {
+		return r.version > schema.Published().Version || r.leftToCommit && commitLooksIn(schema, r)
+	})
+}
+
+func (t *Txn) leaveToCommit(index *catalog.Index) {
+	t.db.keyWatches.mu.Lock()
+	defer t.db.keyWatches.mu.Unlock()
+	for i := range t.keyWatch.retired {
+		if r := &t.keyWatch.retired[i]; r.Index == index {
+			r.leftToCommit = true
+		}
+	}
 }
 
 func (t *Txn) forgetRetired(index *catalog.Index) {
@@ -160,10 +178,11 @@ func (t *Txn) forgetRetired(index *catalog.Index) {
 }
 
 // hasKeptTraces reports whether the pin has kept all that rivals have left in indexes which replaced others.
+// After a lapse the node cannot say so, since it may not have heard yet where the safe point has got to.
 func (t *Txn) hasKeptTraces() bool {
 	t.db.keyWatches.mu.Lock()
 	defer t.db.keyWatches.mu.Unlock()
-	return t.db.txns.SafePoint() < t.keyWatch.pinnedAt
+	return t.db.txns.SafePoint() < t.keyWatch.pinnedAt && !t.db.leases.LapsedSince(t.keyWatch.lapses)
 }
 
 func (t *Txn) endKeyWatch() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
@@ -26,7 +27,7 @@ func (t *Txn) followIndexes(ctx context.Context, schema *catalog.Schema) error {
 	// Keys can be derived only from rows in their index's format. So some indexes come before a rewrite, and the others after it.
 	for _, r := range t.retiredBy(schema) {
 		if t.buffer.Find(t.db.compile(r.table)) != nil {
-			if err := t.leave(ctx, r); err != nil {
+			if err := t.leave(ctx, schema, r); err != nil {
 				return err
 			}
 		}
@@ -35,27 +36,33 @@ func (t *Txn) followIndexes(ctx context.Context, schema *catalog.Schema) error {
 		return err
 	}
 	for _, r := range t.retiredBy(schema) {
-		if err := t.leave(ctx, r); err != nil {
+		if err := t.leave(ctx, schema, r); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *Txn) leave(ctx context.Context, r retiredIndex) error {
+func (t *Txn) leave(ctx context.Context, schema *catalog.Schema, r retiredIndex) error {
 	lost, err := t.kv.HasLostFreeKeys(ctx)
-	if err == nil {
-		err = t.checkNoRivalIn(ctx, r, lost && !t.commitLooksIn(r))
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	leftToCommit := lost && commitLooksIn(schema, r)
+	if err := t.checkNoRivalIn(ctx, r, lost && !leftToCommit); err != nil {
+		return err
+	}
+	if leftToCommit { // the successor may yet be replaced in turn
+		t.leaveToCommit(r.Index)
+	} else {
 		t.forgetRetired(r.Index)
 	}
-	return err
+	return nil
 }
 
 // commitLooksIn reports whether a leader that has lost the locks looks in a retired index too, since its successor is LockedAs it.
-func (t *Txn) commitLooksIn(r retiredIndex) bool {
-	now := t.db.leases.Latest().TableByID(r.table.ID)
+func commitLooksIn(schema *catalog.Schema, r retiredIndex) bool {
+	now := schema.TableByID(r.table.ID)
 	return now != nil && slices.ContainsFunc(now.Indexes, func(next *catalog.Index) bool {
 		return isInForce(next) && next.LockedAs == r.ID && next.SharesLocks(r.Index)
 	})
@@ -72,7 +79,11 @@ func (t *Txn) leaveOwnRetired(ctx context.Context) error {
 			continue
 		}
 		for _, r := range retiredBetween(shared, t.ddl.schema.TableByID(rows.ID), false) {
-			if err := t.checkNoRivalIn(ctx, r, false); err != nil { // confirmReplaced asks for losses
+			lost, err := t.kv.HasLostFreeKeys(ctx)
+			if err == nil {
+				err = t.checkNoRivalIn(ctx, r, lost)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -97,12 +108,38 @@ func (t *Txn) checkNoRivalIn(ctx context.Context, r retiredIndex, lost bool) err
 		if err != nil && !pgerr.Is(err, pgerr.SnapshotTooOld) {
 			return err
 		}
-		complete := err == nil && !r.unseen && (keys.Since >= t.db.txns.SafePoint() || keys.Rerouted && t.hasKeptTraces())
+		complete := err == nil && !r.unseen
+		if complete && r.succeeded && (!keys.Rerouted || !t.hasKeptTraces()) {
+			if complete, err = t.db.retains(ctx, traces, keys.Since); err != nil {
+				return err
+			}
+		}
 		if !complete && r.succeeded || slices.ContainsFunc(found, func(e txn.LockedEntry) bool { return e.Changed > keys.Since }) {
 			return errKeyInDoubt(r.table)
 		}
 		return nil
 	})
+}
+
+// retains reports whether the shards of some traces still have all versions since a time. The node's own safe point may be behind theirs.
+func (db *DB) retains(ctx context.Context, traces []txn.Lock, since base.Timestamp) (bool, error) {
+	if since < db.txns.SafePoint() {
+		return false, nil
+	}
+	var marks []txn.Key
+	for _, trace := range traces {
+		if trace.Index == store.ReferenceIndex {
+			marks = append(marks, trace.Key)
+		}
+	}
+	reader := db.txns.Begin(txn.ReadCommitted)
+	defer reader.Rollback()
+	reader.SetSnapshot(since)
+	_, err := reader.Get(ctx, nil, marks)
+	if pgerr.Is(err, pgerr.SnapshotTooOld) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func errKeyInDoubt(table *catalog.Table) error {

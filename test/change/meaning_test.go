@@ -192,7 +192,6 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
 		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
 		{"BEGIN; ALTER TABLE t DROP v", "UPDATE t SET v = 2", "ALTER TABLE t ADD v int; COMMIT", "SELECT count(*) FROM t WHERE v IS NULL"},
-		{"BEGIN; UPDATE t SET v = DEFAULT", "ALTER TABLE t ALTER v SET DEFAULT 2", "COMMIT", "SELECT count(*) FROM t WHERE v = 1"},
 		{"BEGIN; " + archive, update, "LOCK t; INSERT INTO log SELECT v FROM t WHERE NOT EXISTS (SELECT FROM log l WHERE l.id = t.id); TRUNCATE t; COMMIT", stale},
 		{"BEGIN; " + archive, update, "LOCK t; SELECT sum(v) FROM t; INSERT INTO log VALUES (0); TRUNCATE t; COMMIT", stale},
 		{"BEGIN; INSERT INTO log SELECT count(*) FROM t", "INSERT INTO t VALUES (2)", "LOCK t; TRUNCATE t; COMMIT", stale},
