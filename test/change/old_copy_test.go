@@ -20,7 +20,8 @@ func dropAfterRetention(t *testing.T, write, then string) (block *testcluster.Co
 	other.Do(write)
 	block.Do(then + "; SAVEPOINT s")
 	testcluster.Eventually(t, "history to expire", func() error {
-		if dropped = block.Try("ROLLBACK TO s; DROP TABLE t"); dropped != nil && strings.Contains(dropped.Error(), "has been written") {
+		dropped = block.Try("ROLLBACK TO s; DROP TABLE t")
+		if dropped != nil && strings.Contains(dropped.Error(), "has been written") {
 			return dropped
 		}
 		return nil
