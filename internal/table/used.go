@@ -18,7 +18,6 @@ type usedDefinitions struct {
 	tablesRead        []tableRead      // see noteRead
 	fences            []fence          // see fence.go
 	wroteAt           base.Timestamp   // likewise: the snapshot of its last statement that writes
-	sentInPart        []*catalog.Table // see partial.go
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
@@ -28,12 +27,15 @@ type usedDefinitions struct {
 	meanings          meanings         // see meaning.go
 	firstWrites       []firstWrite     // see first_write.go
 	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
+
+	sentInPart map[catalog.TableID]partialRows // see partial.go
 }
 
 // A tableRead is a table as others knew it when a block first read it, and the oldest snapshot at which it has.
 type tableRead struct {
 	*catalog.Table
 	at       base.Timestamp
+	tookRows bool       // without a fence; it has not just opened a scan
 	unfenced columnBits // those that it has read without a fence
 }
 
@@ -102,6 +104,9 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	}
 	if !s.txn.autocommit && (s.returnsRows || s.Fires(format.Table)) {
 		u.noteRead(s.schema, t.ID, s.snapshot)
+		if read := u.readOf(t.ID); read != nil {
+			read.tookRows = true
+		}
 	}
 	return t
 }
