@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/net/pending"
 	"ledgerline/internal/net/port"
 	"ledgerline/internal/node/console"
@@ -26,6 +27,8 @@ const (
 	// no timeout, as etcd's members stream to each other in them.
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
+	// confirmTimeout is how long /ready waits for the others to confirm the node's lease.
+	confirmTimeout = 3 * time.Second
 )
 
 // serveHTTP starts first and stops last: etcd's members speak through it, and
@@ -35,6 +38,7 @@ func (n *node) serveHTTP() {
 	n.mux.HandleFunc("GET /ready", n.reportReadiness)
 	n.mux.HandleFunc("GET "+healthPath, n.reportHealth)
 	n.mux.HandleFunc("GET "+droppedPath, n.reportDropped)
+	n.mux.HandleFunc("GET "+receiptsPath, n.reportReceipts)
 	n.mux.HandleFunc("GET "+statusPath, n.reportStatus)
 	n.mux.HandleFunc("GET /pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, os.Getpid()) })
 	n.mux.HandleFunc("GET /metrics", n.reportMetrics)
@@ -96,8 +100,22 @@ func (n *node) forConsole() (console.Node, error) {
 	return console.Node{Engine: n.engine, Plane: n.plane, Dial: n.dial}, nil
 }
 
-func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
+// confirmReadiness is readiness for a node whose clocks may all have stood still, and so may show a lease
+// that has ended. It asks the others, as a statement does.
+func (n *node) confirmReadiness(ctx context.Context) error {
 	if err := n.readiness(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, confirmTimeout, clock.ErrNoQuorum)
+	defer cancel()
+	if err := n.leases.Confirm(ctx, true); err != nil {
+		return err
+	}
+	return n.readiness()
+}
+
+func (n *node) reportReadiness(w http.ResponseWriter, r *http.Request) {
+	if err := n.confirmReadiness(r.Context()); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
