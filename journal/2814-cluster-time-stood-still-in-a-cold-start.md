@@ -11,6 +11,6 @@ A cold start begins at the wall clock or at the timestamp limit. The wall clock 
 To let the checker allow for that would ease it. To add the timekeeper's wait to the limit would make every such start leap, and end leases early.
 So a cold start now also counts on from the node's own last sample, expired or not. That is never beyond where the time would have been anyway.
 
-A timekeeper whose process has had no sample still has only the limit, so the time can still stand then.
+A timekeeper whose process has had no sample had only the limit: see [3388](3388-a-cold-start-asks-for-expired-samples.md).
 
 Test: `TestAColdStartCountsTheTimeSinceItsLastSample`.

@@ -303,3 +303,29 @@ func TestAColdStartCountsTheTimeSinceItsLastSample(t *testing.T) {
 		t.Errorf("%v have passed: %v", passed, err)
 	}
 }
+
+// None of these clocks runs, so the successor has never had a sample.
+func TestAColdStartCountsTheTimeSinceAnotherNodesLastSample(t *testing.T) {
+	t.Parallel()
+	network := transporttest.NewNetwork(t)
+	var clocks []*Clock
+	for _, plane := range controltest.Start(t).Found(2, control.Config{}) {
+		clock, err := open(t.Context(), plane, network.Start(plane.Self()), new(testFleet), func(bool) uint64 { return 0 })
+		if err != nil {
+			t.Fatal(err)
+		}
+		clocks = append(clocks, clock)
+	}
+	heard, then := wallSeed().Add(time.Hour), rawtime.Now().Add(-time.Minute)
+	last := *clocks[1].follower.Load()
+	last.sample = newSample(reading{Interval{heard, heard}, 1}, then, then)
+	clocks[1].follower.Store(&last)
+	// A first call opens the connection, which a stalled machine might not do before the samples' lifetime has passed.
+	if _, err := intervalMethod.Call(t.Context(), clocks[0].transport, clocks[1].plane.Self(), &intervalRequest{2}); err != nil {
+		t.Fatal(err)
+	}
+	keeper, _, err := clocks[0].takeOver(t.Context(), 2, heard)
+	if passed := keeper.time(rawtime.Now()).Sub(heard); err != nil || passed < atLeast(time.Minute) {
+		t.Errorf("%v have passed: %v", passed, err)
+	}
+}

@@ -120,6 +120,8 @@ func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *inter
 	if r.term != 0 {
 		reached := c.reached.load()
 		r.Interval = Interval{max(r.Earliest, reached), max(r.Latest, reached)}
+	} else if next.sample.term != 0 { // a cold start counts on from this
+		r.Earliest = next.sample.at(rawtime.Now()).Earliest
 	}
 	if c.checkSuspensions() != next.suspensions || s.term == 0 && c.isSealed(firstEpoch) {
 		r = reading{}

@@ -21,8 +21,8 @@ const (
 func atMost(d time.Duration) time.Duration  { return d + d/driftDivisor + 1 }
 func atLeast(d time.Duration) time.Duration { return max(d-d/driftDivisor-1, 0) }
 
-// A reading is the reply to a probe or to an intervalRequest. It is zero if the node that was asked
-// has no interval to give.
+// A reading is the reply to a probe or to an intervalRequest. It has no term if the node that was asked
+// has no interval to give, and at most the Earliest to which its expired sample leads.
 type reading struct {
 	Interval
 	term uint64 // of the timekeeper that it comes from

@@ -167,9 +167,10 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 	expiry := rawtime.Now().Add(atMost(sampleLifetime))
 	unasked := []base.NodeID{c.plane.Self()}
 	listed := false
+	var expired expiredSamples
 	for limit != 0 && rawtime.Now() < expiry {
 		var found *sample
-		found, unasked = c.collectSample(ctx, term, limit, unasked)
+		found, unasked = c.collectSample(ctx, term, limit, unasked, &expired)
 		if found != nil {
 			now := rawtime.Now()
 			return newTimekeeper(term, found.at(now), now), skip{}, nil
@@ -192,15 +193,36 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 			return timekeeper{}, skip{}, context.Cause(ctx)
 		}
 	}
-	wall := wallSeed()
-	if last := c.follower.Load().sample; last.term != 0 { // or a time that is ahead of the wall clock would stand still, and leases with it
-		wall = max(wall, last.at(rawtime.Now()).Earliest)
+	if last := c.follower.Load().sample; last.term != 0 {
+		expired.add(last.at(rawtime.Now()).Earliest)
 	}
+	wall := max(wallSeed(), expired.now())
 	if limit != 0 && c.countSuspensions() != 0 {
 		wall = 0 // it has jumped, and to follow it would end every open snapshot
 	}
 	start := coldStart(limit, wall)
 	return newTimekeeper(term, start, rawtime.Now()), skipPast(limit, start.Earliest), nil
+}
+
+// expiredSamples follows the latest time that some nodes' expired samples lead to. A cold start begins no earlier, or
+// a time that is ahead of the wall clock would stand still, and leases with it.
+type expiredSamples struct {
+	latest base.Timestamp
+	at     rawtime.Instant
+}
+
+func (e *expiredSamples) add(t base.Timestamp) {
+	if t > e.now() {
+		e.latest, e.at = t, rawtime.Now()
+	}
+}
+
+// now returns 0 if nothing has been added.
+func (e *expiredSamples) now() base.Timestamp {
+	if e.latest == 0 {
+		return 0
+	}
+	return e.latest.Add(rawtime.Now().Sub(e.at))
 }
 
 // lastSeed leaves cluster time some decades before it overflows, which it does in 2262.
@@ -226,7 +248,7 @@ var errFound = errors.New("a node has the time")
 
 // collectSample asks nodes for their intervals. It returns the first sample that it gets, or else
 // the nodes that did not answer. A node that is plainly behind counts as one of those.
-func (c *Clock) collectSample(ctx context.Context, term uint64, limit base.Timestamp, nodes []base.NodeID) (found *sample, silent []base.NodeID) {
+func (c *Clock) collectSample(ctx context.Context, term uint64, limit base.Timestamp, nodes []base.NodeID, expired *expiredSamples) (found *sample, silent []base.NodeID) {
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxIntervalRequests)
@@ -242,6 +264,8 @@ func (c *Clock) collectSample(ctx context.Context, term uint64, limit base.Times
 				f := newSample(*r, sent, rawtime.Now())
 				found = &f
 				return errFound
+			} else {
+				expired.add(r.Earliest)
 			}
 			return nil
 		})
