@@ -23,8 +23,6 @@ const (
 	ballastBytes = 16 << 20
 	// startBytes is what the embedded etcd allocates as it starts.
 	startBytes = 10 << 20
-	// lastDeletionBytes is what deletions may still write once half of the reserve is gone.
-	lastDeletionBytes = 1 << 20
 )
 
 var (
@@ -41,8 +39,8 @@ type Monitor struct {
 	free    atomic.Uint64
 	full    atomic.Bool
 	ballast vfs.File // nil while it is given up
-	// deleted is what has been admitted since half of the reserve was last free.
-	deleted atomic.Uint64
+
+	deletions ration
 }
 
 // NewMonitor checks the disk once. Run must be called afterwards.
@@ -67,17 +65,6 @@ func (w *Monitor) Full() bool {
 func (w *Monitor) Fits(bytes uint64) bool {
 	usage, err := w.fs.GetDiskUsage(w.dir)
 	return err != nil || usage.AvailBytes >= reserveOf(usage)+bytes
-}
-
-// AdmitsDeletion reports whether a deletion may write so many bytes to a full disk, and counts them if so. The second half of the
-// reserve is kept for the log and the flushes, without which not even a drop could free space.
-func (w *Monitor) AdmitsDeletion(bytes uint64) bool {
-	usage, err := w.fs.GetDiskUsage(w.dir)
-	if err != nil || usage.AvailBytes >= reserveOf(usage)/2+bytes {
-		w.deleted.Store(0)
-		return true
-	}
-	return w.deleted.Load()+bytes <= lastDeletionBytes && w.deleted.Add(bytes) <= lastDeletionBytes
 }
 
 func reserveOf(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/4, maxReserve) }

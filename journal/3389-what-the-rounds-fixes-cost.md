@@ -1,0 +1,14 @@
+# What the fixes from 5bde22ab to 91fec8d8 cost the main job
+
+Status: current.
+Subject: Benchmarks and runs on separate machines.
+
+`ROWS=2000000 RUNS=1 bench/tallow.sh ledgerline`, three times for each commit in turn, on a machine that ran nothing else.
+
+| | 5bde22ab | 91fec8d8 |
+|---|---|---|
+| Build, in seconds | 2.9, 2.0, 2.2 | 2.3, 1.7, 2.8 |
+| Peak, in requests a second and core | 7,500, 7,800, 8,600 | 8,400, 8,000, 8,300 |
+| Unharmed | 0 of 3 | 0 of 3 |
+
+Every answer was right. The ranges overlap, so these runs show no cost. They could hide one of about a tenth.
