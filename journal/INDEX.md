@@ -554,6 +554,7 @@ This page is generated. [README.md](README.md) says how.
 | [2380](2380-the-last-fleets-of-format-6.md) | What a request costs on 400 machines, and a build beyond memory | current |
 | [2584](2584-what-these-fixes-cost-the-main-job.md) | What the fixes from 5bde22ab to 1a2b514d cost the main job | current |
 | [3203](3203-what-the-second-batch-of-fixes-cost.md) | What the fixes from 335c6a24 to 9f16402e cost the main job | current |
+| [3389](3389-what-the-rounds-fixes-cost.md) | What the fixes from 5bde22ab to 91fec8d8 cost the main job | current |
 
 ## Bugs that independent checks found
 
@@ -1113,6 +1114,9 @@ This page is generated. [README.md](README.md) says how.
 | [3301](3301-a-begin-after-a-drop-and-a-create.md) | A BEGIN after a DROP and a CREATE kept no writer out | current |
 | [3302](3302-a-write-between-a-drop-and-a-create.md) | A write between a DROP and a CREATE is still dropped | current |
 | [3303](3303-a-client-moved-a-part-of-a-row.md) | A client moved a row without its new column | current |
+| [3304](3304-one-returned-column-failed-a-block.md) | One returned column failed a block | current |
+| [3305](3305-an-old-copy-was-not-checked.md) | An old copy was not checked after a fill | current |
+| [3306](3306-a-look-passed-for-a-copy.md) | A look at no rows passed for a copy | current |
 | [3320](3320-namesakes-of-built-in-functions.md) | A user's function was taken for a built-in one of its name | current |
 | [3321](3321-a-respelled-default-was-refused.md) | A parameter's default that was only respelled was refused | current |
 | [3322](3322-an-unneeded-subquery-drew-a-value.md) | An unneeded subquery drew from a sequence | current |
@@ -1151,6 +1155,7 @@ This page is generated. [README.md](README.md) says how.
 | [3383](3383-a-disk-without-inodes.md) | A disk without inodes counted as hung | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [3385](3385-one-cut-link.md) | One cut link fails statements | current |
+| [3388](3388-a-cold-start-asks-for-expired-samples.md) | A cold start asks for expired samples | current |
 | [3400](3400-others-caught-our-limits.md) | A handler for OTHERS caught our own limits | current |
 | [3401](3401-a-handler-ended-an-error-of-outdated-code.md) | A handler ended an error of outdated code | current |
 | [3402](3402-a-batched-copy-met-a-new-column.md) | A batched COPY ended at a new column | current |
@@ -1158,3 +1163,6 @@ This page is generated. [README.md](README.md) says how.
 | [3404](3404-corners-that-are-left.md) | Two corners still differ from PostgreSQL | current |
 | [3405](3405-a-timeout-let-a-caught-error-escape.md) | A timeout let a caught error escape | current |
 | [3406](3406-arguments-of-execute-saw-each-other.md) | An argument of EXECUTE saw another's write | current |
+| [3420](3420-a-starting-node-gives-its-receipts.md) | A starting node gives its receipts | current |
+| [3421](3421-real-disks-count-as-old-after-a-start-on-copies.md) | Real disks count as old after a start on copies | current |
+| [3422](3422-a-frozen-node-called-itself-ready.md) | A frozen node called itself ready | current |
