@@ -12,4 +12,6 @@ If the default has been replaced since, any of its rows that may hold the old on
 
 The note is for a column and not for each row, so that it takes no memory. The cost is a 40001 if only some other row of the block has that value, or if no backfill follows.
 
+This missed `EXCLUDED`, and a key that is deleted and inserted again: see [3370](3370-an-upsert-kept-a-replaced-default.md).
+
 Test: `TestAnOpenUpdateDoesNotCommitAReplacedDefault`.

@@ -91,7 +91,7 @@ func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table,
 	}
 	row := make([]datum.Datum, len(table.Columns))
 	for w := range d.buffer.Outcome(buffered) {
-		if w.Row == nil || w.Base != nil {
+		if w.Row == nil || w.Base != nil && !d.buffer.IsNewRow(w) {
 			continue
 		}
 		if err := table.Decode(w.Row, row); err != nil {

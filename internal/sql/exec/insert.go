@@ -130,5 +130,19 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	if err := in.x.checkUpsertWhole(t, old.Ref); err != nil {
 		return nil, err
 	}
-	return in.x.update(t, old, conflict.Set, both, in.row)
+	updated, err := in.x.update(t, old, conflict.Set, both, in.row)
+	if updated != nil {
+		in.noteProposedDefaults(both[:len(both)-len(row)], both[len(both)-len(row):], updated)
+	}
+	return updated, err
+}
+
+// noteProposedDefaults follows an update that may have taken defaults from the proposed row.
+// A value that the row had before does not count: a backfill sees that, and waits for the row.
+func (in *inserter) noteProposedDefaults(old, proposed, updated []datum.Datum) {
+	for _, set := range in.node.Conflict.Set {
+		if slot := set.Slot; set.ReadsDefault && updated[slot] == proposed[slot] && updated[slot] != old[slot] {
+			in.x.Statement.NoteDefault(in.node.Table, slot)
+		}
+	}
 }

@@ -51,6 +51,13 @@ func (b *Builder) insert(s *pg.InsertStmt) (Result, error) {
 		if insert.Conflict, err = b.conflict(target, s.OnConflictClause); err != nil {
 			return Result{}, err
 		}
+		for i := range insert.Conflict.Set {
+			set := &insert.Conflict.Set[i]
+			column := &scan.Table.Columns[set.Slot]
+			if given[column] == nil || anyDefault(s, slices.Index(columns, column)) {
+				set.ReadsDefault = slices.Contains(set.Value.Columns(), insert.Conflict.Excluded[set.Slot])
+			}
+		}
 	}
 	return b.returning(insert, s.ReturningList, target.scope)
 }
@@ -126,6 +133,12 @@ func plainValues(s *pg.InsertStmt) []*pg.Node {
 func allDefault(s *pg.InsertStmt, position int) bool {
 	lists := plainValues(s)
 	return len(lists) > 0 && every(lists, func(list *pg.Node) bool {
+		return list.GetList().Items[position].GetSetToDefault() != nil
+	})
+}
+
+func anyDefault(s *pg.InsertStmt, position int) bool {
+	return slices.ContainsFunc(plainValues(s), func(list *pg.Node) bool {
 		return list.GetList().Items[position].GetSetToDefault() != nil
 	})
 }

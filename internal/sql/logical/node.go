@@ -211,6 +211,9 @@ type Assignment struct {
 	Slot      int
 	Value     *expr.Expr
 	IsDefault bool // it was written as DEFAULT
+
+	// ReadsDefault says, in ON CONFLICT, that Value reads this column of the proposed row, which may have got its default there.
+	ReadsDefault bool
 }
 
 // Modify updates or deletes the rows of Target that appear in Input. It yields the

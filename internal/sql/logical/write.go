@@ -152,7 +152,7 @@ func (b *Builder) assignments(t *catalog.Table, list []*pg.Node, scope bind.Scop
 		if err != nil {
 			return nil, err
 		}
-		set = append(set, Assignment{slot, value, source.GetSetToDefault() != nil})
+		set = append(set, Assignment{Slot: slot, Value: value, IsDefault: source.GetSetToDefault() != nil})
 		use := b.lastTarget()
 		use.Assigns = append(use.Assigns, slot)
 	}

@@ -88,6 +88,11 @@ func (b *Buffer) Fate(last *Write) (row []byte, deleted bool) {
 	return b.writes.at(int(last.previous)).Row, true
 }
 
+// IsNewRow reports whether a key's last write is of a row that the transaction has inserted, if only in the place of a deleted one.
+func (b *Buffer) IsNewRow(last *Write) bool {
+	return last.Row != nil && b.VersionBefore(b.Last(last.Table, last.Key), 0, true) == nil
+}
+
 // VersionBefore returns what the row of the write at a position was before the writes from start on, or nil if it has been
 // inserted since. Another row that had its key does not count. Unless acrossMoves is set, a change of key counts as an insertion.
 func (b *Buffer) VersionBefore(position, start int, acrossMoves bool) []byte {
