@@ -76,14 +76,23 @@ func TestARoutineComesBackWhateverItsDefaultsNeed(t *testing.T) {
 }
 
 // pg_dump goes by pg_depend.
-func TestKnownBugADumpHasARoutineBeforeTheSerialInItsDefault(t *testing.T) {
+func TestADumpHasTheSerialInADefaultBeforeItsRoutine(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do("CREATE SEQUENCE s; CREATE TABLE t (id serial); CREATE FUNCTION f(a bigint DEFAULT nextval('s'), b bigint DEFAULT nextval('t_id_seq')) RETURNS bigint RETURN a + b")
-	const needs = "SELECT count(*) FROM pg_depend WHERE objid = (SELECT oid FROM pg_proc WHERE proname = 'f') AND refobjid = '%s'::regclass"
-	expect(t, conn, fmt.Sprintf(needs, "s"), "1")
+	expect(t, conn, fmt.Sprintf(neededByF, "s"), "1")
+	expect(t, conn, fmt.Sprintf(neededByF, "t_id_seq"), "1")
+}
+
+const neededByF = "SELECT count(*) FROM pg_depend WHERE objid = (SELECT oid FROM pg_proc WHERE proname = 'f') AND refobjid = '%s'::regclass"
+
+func TestKnownBugADumpHasARoutineBeforeTheSerialOfATableThatCallsIt(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do("CREATE TABLE t (id serial, n bigint); CREATE FUNCTION f(a bigint DEFAULT nextval('t_id_seq')) RETURNS bigint RETURN a")
+	conn.Do("ALTER TABLE t ALTER n SET DEFAULT f(1)")
 	var bug error
-	if conn.Int(fmt.Sprintf(needs, "t_id_seq")) == 0 {
+	if conn.Int(fmt.Sprintf(neededByF, "t_id_seq")) == 0 {
 		bug = errors.New("the function does not depend on the column's sequence")
 	}
 	knownbug.Expect(t, bug)
