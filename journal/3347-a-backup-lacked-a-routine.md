@@ -13,4 +13,4 @@ To do that earlier would let a check copy the NULL.
 
 Test: `TestARoutineComesBackWhateverItsDefaultsNeed`.
 
-`pg_dump` has a like fault, which is still open: a default's use of a column's sequence is not in `pg_depend`. To add it would close a circle if that table's own default calls the routine, so it needs the search that `RETURN` bodies have. We have not tried that (`TestKnownBugADumpHasARoutineBeforeTheSerialInItsDefault`).
+`pg_dump` had a like fault: see [3355](3355-a-dump-had-a-routine-before-its-default.md).

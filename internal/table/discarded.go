@@ -35,32 +35,42 @@ func (t *Txn) MarkDiscardedRows() {
 	}
 }
 
-// lastWrittenUnder returns, by primary index, the definition that each table had at its last write, if the transaction had DDL by then.
-func (t *Txn) lastWrittenUnder() map[base.IndexID]*catalog.Table {
-	if t.ddl.writes >= t.buffer.Len() {
-		return t.ddl.writtenUnder
+// lastWrittenUnder returns, by primary index, the definition that each table had at its last write, with the columns that only earlier writes had.
+func (t *Txn) lastWrittenUnder(ddl *privateDDL) map[base.IndexID]*catalog.Table {
+	if ddl.writes >= t.buffer.Len() {
+		return ddl.writtenUnder
 	}
-	tables := map[base.IndexID]*catalog.Table{}
-	maps.Copy(tables, t.ddl.writtenUnder)
-	var last *writeset.Table
-	for position := t.ddl.writes; position < t.buffer.Len(); position++ {
-		if written := t.buffer.At(position).Table; written != last {
-			last = written
-			tables[last.Primary.ID], _ = t.ddl.schema.IndexByID(last.Primary.ID)
+	tables, seen := map[base.IndexID]*catalog.Table{}, map[*writeset.Table]bool{}
+	maps.Copy(tables, ddl.writtenUnder)
+	for position := ddl.writes; position < t.buffer.Len(); position++ {
+		if written := t.buffer.At(position).Table; !seen[written] {
+			seen[written] = true
+			id := written.Primary.ID
+			if current, _ := ddl.schema.IndexByID(id); current != nil {
+				tables[id] = current.AfterWritesUnder(tables[id])
+			}
 		}
 	}
 	return tables
 }
 
-// withInterims gives the changes the definitions that the discarded rows are to be read with.
+// withInterims gives the changes the definitions that the feed is to read the transaction's rows with, if it would otherwise miss a column.
 func (t *Txn) withInterims(changes []catalog.Change) []catalog.Change {
+	if !t.db.reached(wire.V6) {
+		return changes
+	}
+	published, writtenUnder := t.ddl.schema.Published(), t.lastWrittenUnder(t.ddl)
 	for i, c := range changes {
-		if c.Needs&catalog.Discarded == 0 {
+		shared := published.TableByID(c.ID)
+		if shared == nil || !shared.IsTable() {
 			continue
 		}
-		shared := t.ddl.schema.Published().TableByID(c.ID)
-		if written := t.ddl.writtenUnder[shared.Primary().ID]; written != nil {
+		switch written := writtenUnder[shared.Primary().ID]; {
+		case written == nil:
+		case c.Needs&catalog.Discarded != 0:
 			changes[i].Interim = shared.WithColumnsOf(written)
+		case published.CanPrecede(c.New) && t.HasWritten(c.ID):
+			changes[i].Interim = c.New.BeforeDrops(shared, written)
 		}
 	}
 	return changes

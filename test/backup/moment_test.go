@@ -299,6 +299,37 @@ func TestTheLossOfTheLastManifestIsNoticed(t *testing.T) {
 	must(backup.Verify(t.Context(), chain.Dir))
 }
 
+func TestAFullBackupTakesThePlaceOfOneThatHasLostItsManifest(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t (n int)")
+	conn.Do("CREATE TABLE u AS SELECT 1 AS n")
+	must(backup.Backup(t.Context(), chain))
+	must(0, os.Remove(filepath.Join(chain.Dir, "000002.manifest.json")))
+	conn.Do("UPDATE u SET n = 2")
+	// The next run ends an increment at once, and meets these files with its full backup.
+	for _, name := range must(filepath.Glob(filepath.Join(chain.Dir, "000002.*"))) {
+		must(0, os.WriteFile(strings.Replace(name, "000002.", "000003.", 1), must(os.ReadFile(name)), 0o600))
+	}
+	must(backup.Backup(t.Context(), chain))
+	must(backup.Verify(t.Context(), chain.Dir))
+	conn.Do("DROP TABLE t, u")
+	restoreWhole(t, chain)
+	expect(t, conn, "TABLE u", "2")
+}
+
+func TestARestoreToAMomentSetsASequenceThatNoTableFollows(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, `CREATE SEQUENCE s; -- nor does it call this:
+		CREATE FUNCTION setval(text, int, bool) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RAISE ''called''; END'`)
+	conn.Do("SELECT pg_catalog.setval('s', 500)")
+	chain.At = conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do("SELECT pg_catalog.setval('s', 1)")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP SEQUENCE s; DROP FUNCTION public.setval")
+	restoreWhole(t, chain)
+	expect(t, conn, "SELECT nextval('s')", "501")
+}
+
 func TestARoleThatExistsGetsTheRightsOfTheBackup(t *testing.T) {
 	t.Parallel()
 	_, conn, chain := startChain(t, `CREATE ROLE "A b"; CREATE ROLE maker CREATEDB; CREATE ROLE staff; CREATE ROLE "All"; GRANT staff TO maker; GRANT "All" TO staff`)

@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -173,6 +174,49 @@ func TestWritesBetweenAnAlterAndATruncateArriveWithTheirColumns(t *testing.T) {
 		c.expect(conn, want)
 		conn.Do("DROP TABLE IF EXISTS t")
 	}
+}
+
+func TestAWriteArrivesWithAColumnThatItsBlockThenDrops(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	c := subscribe(t, conn, "p", "FOR ALL TABLES WITH (publish = 'insert, update, delete')")
+	c.start(n)
+	const first = "INSERT INTO t VALUES (2, 42); ALTER TABLE t DROP v; "
+	for block, want := range map[string]string{
+		first: "insert t 2|42",
+		first + "INSERT INTO t VALUES (3); TRUNCATE t":                   "insert t 2|42, insert t 3",
+		first + "INSERT INTO t VALUES (3)":                               "insert t 2|42, insert t 3",
+		first + "ALTER TABLE t ADD w int; INSERT INTO t VALUES (3, 4)":   "insert t 2|42|NULL, insert t 3|4",
+		"UPDATE t SET v = NULL; ALTER TABLE t DROP v":                    "update t 1|NULL",
+		"ALTER TABLE t DROP v; INSERT INTO t VALUES (3)":                 "insert t 3",
+		"SAVEPOINT s; " + first + "ROLLBACK TO s; UPDATE t SET v = NULL": "update t 1|NULL",
+	} {
+		conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int UNIQUE DEFAULT 7)")
+		conn.Do("INSERT INTO t VALUES (1, 0)")
+		c.expect(conn, "insert t 1|0")
+		conn.Do("BEGIN; " + block + "; COMMIT")
+		c.expect(conn, want)
+		conn.Do("ALTER TABLE t DROP IF EXISTS v, DROP IF EXISTS w")
+		conn.Do("INSERT INTO t VALUES (9)")
+		c.expect(conn, "insert t 9")
+		conn.Do("DROP TABLE t")
+	}
+}
+
+func TestKnownBugAValueDoesNotArriveIfItsColumnIsReplaced(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
+	c := subscribe(t, conn, "p", "FOR TABLE t")
+	c.start(n)
+	conn.Do("BEGIN; INSERT INTO t VALUES (1, 424242); ALTER TABLE t DROP v; ALTER TABLE t ADD v int; COMMIT")
+	bug := errors.New("the value has not arrived")
+	c.catchUp(conn, func(changes []change) {
+		if strings.Contains(fmt.Sprint(changes), "424242") {
+			bug = nil
+		}
+	})
+	knownbug.Expect(t, bug)
 }
 
 func TestKnownBugAWriteBetweenARewriteAndATruncateDoesNotArrive(t *testing.T) {

@@ -163,6 +163,26 @@ func TestNoPastSnapshotHasTheMiddleOfABlockThatTruncates(t *testing.T) {
 	}
 }
 
+func TestNoPastSnapshotHasMovedRowsInBothTables(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}}).Node(1).Connect()
+	for i, last := range []string{"TRUNCATE", "DROP TABLE"} {
+		conn.Do(fmt.Sprintf("CREATE TABLE t%d AS SELECT 1 AS n; CREATE TABLE archive%[1]d (n int)", i))
+		began := conn.Int("SELECT ledgerline.snapshot()")
+		conn.Do(fmt.Sprintf("BEGIN; INSERT INTO archive%d TABLE t%[1]d; %s t%[1]d; COMMIT", i, last))
+		const period = "SELECT (ledgerline.partial_commits_since($1)::json -> -1 ->> $2::int)::bigint"
+		before, after := conn.Int(period, began, 0), conn.Int(period, began, 1)
+		both := fmt.Sprintf("SELECT count(*) FROM (TABLE t%d UNION ALL TABLE archive%[1]d) a", i)
+		conn.Fails(pgerr.NotInPrerequisiteState, asOf(after)+both)
+		conn.Do(asOf(before))
+		expect(t, conn, both, "1")
+		conn.Do("ROLLBACK")
+		conn.Do(asOf(after + 1))
+		expect(t, conn, fmt.Sprint("TABLE archive", i), "1")
+		conn.Do("ROLLBACK")
+	}
+}
+
 func TestAPastSnapshotThatIsTakenDuringACommitHasNoMiddleOfIt(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h", "--lease", "5m"}}).Node(1)

@@ -42,13 +42,13 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	for _, old := range edit.Outdated(p.schema) {
 		r := pending[old.ID]
 		r.At, r.Checks = now, p.schema.ObjectByID(old.ID).ChecksDigest()
-		if r.Object == nil {
+		if r.Object == nil || r.ReservedAt == 0 {
 			r.Object = old
+			if r.ReservedAt != 0 && p.schema.CanPrecede(edit.Schema().ObjectByID(old.ID)) {
+				r.At = r.ReservedAt
+			}
 		} else { // which holds from the reservation to the install
 			records = append(records, history.Record{At: r.ReservedAt, Object: old, Checks: r.Checks, ReservedAt: r.ReservedAt})
-		}
-		if r.ReservedAt != 0 && p.schema.CanPrecede(edit.Schema().ObjectByID(old.ID)) {
-			r.At = r.ReservedAt
 		}
 		records = append(records, r)
 	}

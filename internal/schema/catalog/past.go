@@ -102,6 +102,53 @@ func (t *Table) WithColumnsOf(later *Table) *Table {
 	return interim
 }
 
+// AfterWritesUnder returns t with the columns that it has dropped since an earlier definition, which may be nil. Those are Dropped but not Hidden.
+func (t *Table) AfterWritesUnder(earlier *Table) *Table {
+	if earlier == nil {
+		return t
+	}
+	merged := *t
+	merged.Columns = slices.Clone(t.Columns)
+	for _, slot := range merged.revive(earlier.Columns) {
+		merged.Columns[slot].Dropped = true
+	}
+	return &merged
+}
+
+// BeforeDrops returns t, for reading only, with those of a published definition's columns that it has dropped, and that rows were written with.
+// That is nil if there are none.
+func (t *Table) BeforeDrops(published, written *Table) *Table {
+	interim := t.forReading(true)
+	if interim.revive(written.forReading(false).Columns[:min(len(published.Columns), len(written.Columns))]) == nil {
+		return nil
+	}
+	return interim
+}
+
+// revive puts former columns back in the place of dropped ones, unless their names are taken.
+func (t *Table) revive(former []Column) (slots []int) {
+	for slot, was := range former[:min(len(former), len(t.Columns))] {
+		if t.Columns[slot].Dropped && !was.Hidden && !slices.ContainsFunc(t.Columns, func(c Column) bool { return !c.Hidden && c.Name == was.Name }) {
+			t.Columns[slot], slots = was, append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// ForRow returns t as a row of the change feed has it. A column that was dropped between a transaction's writes is left out if the row has no value there.
+func (t *Table) ForRow(row []datum.Datum) *Table {
+	own := t
+	for slot := range t.Columns {
+		if c := &t.Columns[slot]; c.Dropped && !c.Hidden && row[slot].IsNull() {
+			if own == t {
+				own = t.forReading(true)
+			}
+			own.Columns[slot].Hidden = true
+		}
+	}
+	return own
+}
+
 // CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes the same stored rows,
 // and does not take them out of the change feed.
 func (s *Schema) CanPrecede(next *Table) bool {

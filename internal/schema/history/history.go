@@ -99,7 +99,7 @@ type Past struct {
 	Needs map[catalog.TableID]catalog.Needs
 	// LostKeys has the records of that kind from the time on, oldest first.
 	LostKeys []Record
-	// Committing, if set, is of a table whose rows at that time may be from the middle of the transaction that replaces it.
+	// Committing, if set, is of a table that a transaction has yet to change at that time, whose rows may have committed.
 	Committing *Record
 }
 
@@ -114,7 +114,7 @@ func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.
 			lostKeys = append(lostKeys, r)
 		} else if r.isDefinition() && through[r.Object.ID] == 0 {
 			former, through[r.Object.ID], needs[r.Object.ID] = append(former, r.Object), r.At, r.Needs
-			if r.Needs&catalog.Discarded != 0 && r.ReservedAt != 0 && r.ReservedAt < at {
+			if (r.isOfPartialCommit() || r.Needs&catalog.Discarded != 0 && r.ReservedAt != 0) && r.ReservedAt < at {
 				committing = &r
 			}
 		}
@@ -203,11 +203,15 @@ func SameColumns(ctx context.Context, etcd clientv3.KV, present *catalog.Schema,
 // transaction: its rows have committed, and its truncation or rewrite of a table is yet to be installed.
 func PartialCommits(ctx context.Context, etcd clientv3.KV, since base.Timestamp) (periods [][2]base.Timestamp, err error) {
 	err = scan(ctx, etcd, since, func(r Record) {
-		if r.ReservedAt != 0 && r.ReservedAt < r.At && r.Object.IsTable() && r.Object.Materialized == nil {
+		if r.isOfPartialCommit() {
 			periods = append(periods, [2]base.Timestamp{r.ReservedAt, r.At})
 		}
 	})
 	return slices.Compact(periods), err
+}
+
+func (r Record) isOfPartialCommit() bool {
+	return r.ReservedAt != 0 && r.ReservedAt < r.At && r.Object.IsTable() && r.Object.Materialized == nil
 }
 
 // LastChanges returns the time of each object's last record from a time on. For one that is gone, that is its drop.

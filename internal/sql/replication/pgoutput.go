@@ -27,6 +27,7 @@ type encoder struct {
 // A description is what the client has been told of a table.
 type description struct {
 	schema  *catalog.Schema
+	table   *catalog.Table
 	message []byte
 	key     []int // the slots that identify a row, or nil if all do
 }
@@ -54,10 +55,10 @@ func (e *encoder) Commit() error {
 // describe tells the client of a table, unless it knows it so.
 func (e *encoder) describe(schema *catalog.Schema, t *catalog.Table) (*description, error) {
 	known := e.described[t.ID]
-	if known != nil && known.schema == schema {
+	if known != nil && known.schema == schema && known.table == t {
 		return known, nil
 	}
-	d, identity := &description{schema: schema}, byte('f')
+	d, identity := &description{schema: schema, table: t}, byte('f')
 	if t.Primary().Constraint && (e.keysOnly || !t.FullIdentity) {
 		d.key, identity = t.Primary().Columns(), 'd'
 	}
@@ -103,6 +104,9 @@ func visibleColumns(t *catalog.Table) (n uint16) {
 }
 
 func (e *encoder) Row(schema *catalog.Schema, t *catalog.Table, before, after []datum.Datum) error {
+	if after != nil {
+		t = t.ForRow(after)
+	}
 	d, err := e.describe(schema, t)
 	if err != nil {
 		return err

@@ -70,7 +70,7 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 	defer release()
 	links, err := readChain(ctx, files)
 	if err == nil && len(links) == 0 {
-		_, err = readPlan(ctx, files) // so that a wrong place is refused without a cluster too
+		_, err = readPlan(ctx, files, false) // so that a wrong place is refused without a cluster too
 	}
 	if err != nil {
 		return Summary{}, err
@@ -87,7 +87,7 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 		links, err = c.extend(ctx, files, links)
 	} else {
 		links = chain{{}}
-		links[0].manifest, err = c.takeFull(ctx, files, func(*manifest) error { return nil })
+		links[0].manifest, err = c.takeFull(ctx, files, false, func(*manifest) error { return nil })
 	}
 	if err != nil {
 		return Summary{}, err
@@ -96,8 +96,8 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 }
 
 // takeFull copies all rows. It then calls copied, while their snapshot is still retained.
-func (c *cluster) takeFull(ctx context.Context, files place.Place, copied func(*manifest) error) (*manifest, error) {
-	earlier, err := readPlan(ctx, files)
+func (c *cluster) takeFull(ctx context.Context, files place.Place, later bool, copied func(*manifest) error) (*manifest, error) {
+	earlier, err := readPlan(ctx, files, later)
 	if err != nil {
 		return nil, err
 	}
@@ -158,16 +158,19 @@ func (b *backup) resume(ctx context.Context) error {
 }
 
 // readPlan returns the plan of the backup that was begun in a place, or nil if that is empty.
-func readPlan(ctx context.Context, files place.Place) (*manifest, error) {
+// The place of a later link may also have what is left of one without a manifest, which is then overwritten.
+func readPlan(ctx context.Context, files place.Place, later bool) (*manifest, error) {
 	names, err := files.List(ctx)
 	slices.Sort(names)
 	switch {
 	case err != nil || len(names) == 0:
 		return nil, err
-	case slices.Equal(names, []string{changesFile}), slices.Equal(names, []string{changesFile, finishedFile}): // of an increment without a manifest
-		return nil, nil
 	case slices.Contains(names, planFile):
 		return readManifest(ctx, files, planFile)
+	case later && slices.Contains(names, progressFile): // whose parts would be taken for those of the new snapshot
+		return nil, fmt.Errorf("%s is left of a backup that has neither a plan nor a manifest; remove that file", files.Path(progressFile))
+	case later:
+		return nil, nil
 	default:
 		return nil, fmt.Errorf("%s is not empty: it has %q", files, names[0])
 	}

@@ -57,7 +57,7 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		}
 		next = filesOfLink(root, len(links))
 	}
-	full, err := c.takeFull(ctx, next, func(m *manifest) error {
+	full, err := c.takeFull(ctx, next, len(links) > 0, func(m *manifest) error {
 		return c.holdChanges(ctx, append(links, link{manifest: m}))
 	})
 	if err == nil && len(links) > 0 {
@@ -225,7 +225,7 @@ func withCountersOf(later, definitions []definition) []definition {
 	definitions = slices.Clone(definitions)
 	at := len((&manifest{Definitions: definitions}).beforeRows())
 	for i, d := range definitions {
-		if d.isCounter() {
+		if d.isCounter() || d.Kind == "sequence" { // one that no table follows is made after the rows
 			at = max(at, i+1)
 		}
 	}

@@ -214,8 +214,23 @@ func (s *snapshot) neededByBody(t *catalog.Table) []catalog.TableID {
 	if t.Routine == nil || !t.Routine.Bound {
 		return nil
 	}
-	ids := slices.Clone(t.Routine.BodyUses)
-	if tree, err := syntax.ParseStored(strings.TrimPrefix(t.Routine.Body, "SELECT ")); err == nil {
+	return s.neededBy(t, catalog.Source{Text: strings.TrimPrefix(t.Routine.Body, "SELECT "), Uses: t.Routine.BodyUses})
+}
+
+// neededByDefaults returns what must exist before a routine's defaults can be bound.
+func (s *snapshot) neededByDefaults(t *catalog.Table) (ids []catalog.TableID) {
+	for i := 0; t.Routine != nil && i < len(t.Routine.Params); i++ {
+		if source := t.Routine.Params[i].Default; source != nil {
+			ids = append(ids, s.neededBy(t, *source)...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
+}
+
+// neededBy returns what one of a routine's expressions names.
+func (s *snapshot) neededBy(t *catalog.Table, source catalog.Source) []catalog.TableID {
+	ids := slices.Clone(source.Uses)
+	if tree, err := syntax.ParseStored(source.Text); err == nil {
 		logical.NameVisitor{Schema: s.schema, Path: s.schema.HomeOf(t), Visit: func(name catalog.Name) string {
 			if found, ok := s.schema.Sequence(name); ok && found.InColumn() {
 				ids = append(ids, found.Record.ID, catalog.TableID(found.Sequence.ID))
@@ -231,21 +246,27 @@ func (s *snapshot) neededByBody(t *catalog.Table) []catalog.TableID {
 	return slices.Compact(ids)
 }
 
-// showsReturn reports whether a dump has a routine's body as RETURN. That matters only if it calls a routine, for a string
-// could call another. One that needs itself can be loaded only as a string.
-func (s *snapshot) showsReturn(t *catalog.Table) bool {
+// withTheirNeeds returns some objects, and all that a dump may have to put before them.
+func (s *snapshot) withTheirNeeds(ids []catalog.TableID) map[catalog.TableID]bool {
 	seen := map[catalog.TableID]bool{}
-	for left := s.neededByBody(t); len(left) > 0; left = left[1:] {
+	for left := slices.Clone(ids); len(left) > 0; left = left[1:] {
 		next := s.schema.ObjectByID(left[0])
 		if next == nil || seen[next.ID] {
 			continue
 		}
 		seen[next.ID] = true
-		left = append(append(left, next.RoutineUses()...), s.neededByBody(next)...)
+		left = append(append(append(left, next.RoutineUses()...), s.neededByBody(next)...), s.neededByDefaults(next)...)
 		for i := 0; next.Query() != nil && i < len(next.Query().Relations); i++ {
 			left = append(left, next.Query().Relations[i].ID)
 		}
 	}
+	return seen
+}
+
+// showsReturn reports whether a dump has a routine's body as RETURN. That matters only if it calls a routine, for a string
+// could call another. One that needs itself can be loaded only as a string.
+func (s *snapshot) showsReturn(t *catalog.Table) bool {
+	seen := s.withTheirNeeds(s.neededByBody(t))
 	return !seen[t.ID] && slices.ContainsFunc(t.Routine.BodyUses, func(id catalog.TableID) bool {
 		return seen[id] && s.schema.ObjectByID(id).Routine != nil
 	})
@@ -273,6 +294,9 @@ func (s *snapshot) addRoutineDependencies(add func(...any)) {
 	for _, t := range s.routines() {
 		add(procedureClass, uint32(t.ID), 0, namespaceClass, namespaceOf(t.Namespace), 0, normalDependency)
 		needs(procedureClass, uint32(t.ID), t.Routine.Uses())
+		if ids := s.neededByDefaults(t); !s.withTheirNeeds(ids)[t.ID] { // pg_dump cannot break a circle
+			needs(procedureClass, uint32(t.ID), slices.DeleteFunc(ids, func(id catalog.TableID) bool { return slices.Contains(t.Routine.Uses(), id) }))
+		}
 		if s.showsReturn(t) { // a string needs nothing
 			needs(procedureClass, uint32(t.ID), s.neededByBody(t))
 		}
