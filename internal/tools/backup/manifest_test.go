@@ -15,7 +15,7 @@ func TestABackupWritesNothingOutsideItsDirectory(t *testing.T) {
 	if err := writeManifest(t.Context(), place.Dir(dir), planFile, &manifest{Format: format, Parts: []part{{File: "../victim"}}}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := readPlan(t.Context(), place.Dir(dir)); err == nil {
+	if _, err := readPlan(t.Context(), place.Dir(dir), false); err == nil {
 		t.Error("a plan with a file outside the directory is resumed")
 	}
 
