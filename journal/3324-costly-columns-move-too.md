@@ -9,7 +9,7 @@ Subject: Bugs that independent checks found.
 
 **The fix.** Any column that may fail and is not volatile now moves, also past a lock. There are two exceptions, which keep plans as they were:
 
-- A column that a condition tests outside a `CASE` stays. No condition can sink through such a column, so a view over a view would have lost its filter, or a join its key.
+- A column that a condition tests stays, unless that is in a `CASE` and nothing is joined ([3331](3331-a-moved-column-cost-a-join-its-key.md)). No condition can sink through such a column, so a view over a view would have lost its filter, or a join its key.
 - A subquery that cannot fail, or that can become a join, stays and is passed on as a column. Above the view's select list it would cost a round trip for each row.
 
 We compared 4,000 generated statements with PostgreSQL 15. None gave other rows. Those that failed only here fell from 1,413 to 109, and none is new. In 128, up from 5, only PostgreSQL fails, since its plan computes more.

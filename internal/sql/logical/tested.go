@@ -1,6 +1,10 @@
 package logical
 
-import "ledgerline/internal/value/expr"
+import (
+	"slices"
+
+	"ledgerline/internal/value/expr"
+)
 
 // This file has what the planner asks before it moves a costly column out of a view.
 
@@ -19,17 +23,40 @@ func WalkUnconditional(e *expr.Expr, visit func(*expr.Expr)) {
 	}
 }
 
-// TestedColumns returns those that a statement's conditions read unconditionally, and those from which these are so computed.
+// TestedColumns returns those that a statement's conditions read, and those from which these are computed.
+// A branch of a CASE counts only if the condition could be the key of a join or of a lookup.
 func TestedColumns(root Node, subqueries []*Subquery) map[int]bool {
-	t := tested{}
+	t := tested{columns: map[int]bool{}, inBranches: mayJoin(root)}
 	t.add(root)
+	t.inBranches = true                         // a subquery is joined with its caller
 	for i := len(subqueries) - 1; i >= 0; i-- { // the outer ones first
 		t.add(subqueries[i].Node)
 	}
-	return t
+	return t.columns
 }
 
-type tested map[int]bool
+// mayJoin reports whether a tree has a join, or a condition with a subquery, which can become one.
+func mayJoin(node Node) bool {
+	inputs, _, _ := node.parts()
+	switch node := node.(type) {
+	case *Join:
+		return true
+	case *Filter:
+		if node.Condition.Contains(func(e *expr.Expr) bool { return e.Op == expr.Subquery }) {
+			return true
+		}
+	case *With:
+		if slices.ContainsFunc(node.CTEs, func(cte *CTE) bool { return mayJoin(cte.Node) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(inputs, mayJoin)
+}
+
+type tested struct {
+	columns    map[int]bool
+	inBranches bool
+}
 
 func (t tested) add(node Node) {
 	inputs, _, _ := node.parts()
@@ -66,16 +93,22 @@ func (t tested) add(node Node) {
 }
 
 func (t tested) reads(e *expr.Expr) {
+	if t.inBranches && e != nil {
+		for _, id := range e.Columns() {
+			t.columns[id] = true
+		}
+		return
+	}
 	WalkUnconditional(e, func(part *expr.Expr) {
 		if part.Op == expr.Column {
-			t[part.Index] = true
+			t.columns[part.Index] = true
 		}
 	})
 }
 
 func (t tested) computes(ids []int, exprs []*expr.Expr) {
 	for i, e := range exprs {
-		if t[ids[i]] {
+		if t.columns[ids[i]] {
 			t.reads(e)
 		}
 	}
@@ -83,8 +116,8 @@ func (t tested) computes(ids []int, exprs []*expr.Expr) {
 
 func (t tested) renames(ids, sources []int) {
 	for i, id := range ids {
-		if t[id] {
-			t[sources[i]] = true
+		if t.columns[id] {
+			t.columns[sources[i]] = true
 		}
 	}
 }

@@ -182,7 +182,7 @@ func (x *postponer) movesCostly(id int, e *expr.Expr) bool {
 	}).MayFail()
 }
 
-// isTested reports whether a condition of the statement depends on a column, and not only in a branch of a CASE.
+// isTested reports whether a condition of the statement depends on a column.
 func (p *planner) isTested(id int) bool {
 	if p.tested == nil {
 		p.tested = logical.TestedColumns(p.root, p.subqueries)
