@@ -9,7 +9,7 @@ Subject: Bugs that independent checks found.
 
 **The fix.** No handler gets an error once a body that the call has used is replaced, and some relation or type has changed as well. The statement gets 40001, and a lone one runs again.
 
-**Rejected.** To ask only whether a used table has changed would fail every block that catches `unique_violation` beside an `ADD COLUMN`. The first form also compared triggers, but the test showed that a replaced one already gives 40001.
+**Rejected.** To ask only whether a used table has changed would fail every block that catches `unique_violation` beside an `ADD COLUMN`. The first form also compared triggers, but the test showed that a replaced one already gives 40001. That was wrong: see [3333](3333-a-replaced-routing-trigger-lost-rows.md).
 
 **The cost.** The two changes may be unrelated, and the error may be one that the new code would have too. Without a handler, such a statement still gets the error itself, and loses nothing.
 

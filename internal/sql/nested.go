@@ -73,7 +73,7 @@ func (s routineHost) Try(part func() error) (*pgerr.Error, error) {
 	if ctx.Err() != nil { // that ends the statement, and not an error which a handler would have taken
 		return nil, context.Cause(ctx)
 	}
-	if outdated := s.calls.used.checkHandling(s.engine.Leases.Latest()); outdated != nil {
+	if outdated := s.calls.used.checkHandling(s.engine.Leases.Latest(), err); outdated != nil {
 		return nil, outdated
 	}
 	b.returnTo(ctx, at)
@@ -109,8 +109,11 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 		return outcome, err
 	}
 	restrictedBy, countsAs, params := s.restrictedBy, s.countsAs, env.Params
+	var statement *Statement
 	defer func() {
-		err = s.blameMigration(err)
+		if err != nil {
+			err = s.calls.used.blameMigration(s.engine.Leases.Latest(), err, func() bool { return statement != nil && s.isSelfContained(text, variables) })
+		}
 		if failure, ok := errors.AsType[*pgerr.Error](err); ok && s.restrictedBy != nil && !errors.Is(err, plpgsql.ErrRaised) {
 			if shown := s.variables.user.Redact(failure, s.restrictedBy, s.settings.Planner.Path); shown != failure {
 				err = shown // a handler may see no more than a client
@@ -123,8 +126,7 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 	if err != nil {
 		return outcome, err
 	}
-	statement, err := s.describe(env.Context, q)
-	if err != nil {
+	if statement, err = s.describe(env.Context, q); err != nil {
 		return outcome, err
 	}
 	if p := statement.plan; p == nil || p.expression == nil || p.needs.readsUnseen && s.block.locks.phase == onlyDDL || s.calls.needSnapshot(p) {
@@ -141,6 +143,16 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 		_, err = visit(statement.Columns, []datum.Datum{value})
 	}
 	return plpgsql.Outcome{Columns: statement.Columns, Rows: 1, Counted: true}, err
+}
+
+// isSelfContained reports whether a statement can be planned, and runs no routine whose own statements might not be.
+func (s routineHost) isSelfContained(text *plpgsql.Query, variables *bind.Variables) bool {
+	q, err := s.engine.plans.parseWith(text.Text, variables)
+	if err != nil {
+		return false
+	}
+	statement, err := s.describe(s.calls.env.Context, q)
+	return err == nil && statement.plan != nil && !statement.plan.needs.runsRoutines
 }
 
 // needSnapshot reports whether a mere expression must fix what a STABLE routine sees before it calls any. That routine

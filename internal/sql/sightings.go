@@ -2,9 +2,7 @@ package sql
 
 import (
 	"cmp"
-	"errors"
 	"slices"
-	"strings"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -24,11 +22,14 @@ type sightings struct {
 	seen  map[catalog.TableID]*catalog.Table // each as it was first used
 	meant []catalog.Meaning                  // by its plans
 
+	written []catalog.TableID // whose triggers its plans may have fired
+	fitting error             // the last error of class 42 whose statement did fit the schema
+
 	filling []catalog.TableID // the materialized views that running statements are filling
 }
 
 func (s *sightings) forget() {
-	s.first, s.meant = nil, nil
+	s.first, s.meant, s.written, s.fitting = nil, nil, s.written[:0], nil
 	clear(s.seen)
 }
 
@@ -50,6 +51,9 @@ func (s *sightings) addPlan(schema *catalog.Schema, p *plan.Plan) (err error) {
 			return pgerr.Unsupported("reading the materialized view %q in a function that its REFRESH calls", use.Table.Name)
 		} else if use.Table != nil {
 			err = cmp.Or(err, s.add(schema, use.Table.ID))
+			if use.Access&^logical.Selects != 0 && !slices.Contains(s.written, use.Table.ID) {
+				s.written = append(s.written, use.Table.ID)
+			}
 		}
 		err = cmp.Or(err, s.addMeaning(schema.Published(), schema.Published().MeaningOf(use.StoredID(), use.Via == nil)))
 	}
@@ -99,23 +103,6 @@ func (s routineHost) CheckCurrent(t plpgsql.Type) error {
 		}
 	}
 	return nil
-}
-
-// blameMigration is given the error of a nested statement. One that does not fit the schema may only
-// have met a row or a body from before another's change, and is then worth another try.
-func (s routineHost) blameMigration(err error) error {
-	const misfitClass = "42"
-	failure, ok := errors.AsType[*pgerr.Error](err)
-	if !ok || !strings.HasPrefix(string(failure.Code), misfitClass) || failure.Code == pgerr.InsufficientPrivilege || errors.Is(err, plpgsql.ErrRaised) {
-		return err
-	}
-	schema := s.engine.Leases.Latest()
-	for id, was := range s.calls.used.seen {
-		if is := schema.ObjectByID(id); changeBetween(was, is) != unchanged {
-			return errChangedDuringCall(is)
-		}
-	}
-	return err
 }
 
 // isOutgrown reports whether a type may have been taken from a table before that got another column, or a wider one.

@@ -49,6 +49,7 @@ func TestAHandlerEndsNoErrorOfOutdatedCode(t *testing.T) {
 	const (
 		plain     = "INSERT INTO archive VALUES (old.id, NULL)"
 		gone      = "INSERT INTO archive VALUES (old.id, 'gone')"
+		whole     = "INSERT INTO archive SELECT old.*"
 		duplicate = gone + "; " + gone
 		alone     = "DELETE FROM t"
 		block     = "BEGIN; DELETE FROM t; COMMIT" // which is not run again
@@ -59,6 +60,10 @@ func TestAHandlerEndsNoErrorOfOutdatedCode(t *testing.T) {
 		{"INSERT INTO archive VALUES (old.id, TG_ARGV[0]::reason)", alone, "ALTER TYPE reason RENAME VALUE 'gone' TO 'lost';" + trigger("lost"), "1|lost"},
 		{duplicate, block, "ALTER TABLE t ADD note text; ALTER TABLE archive ADD note text", ""},
 		{duplicate, block, keeps(plain), ""},
+		{duplicate, block, "ALTER TABLE t ADD z int NOT NULL DEFAULT 1; ALTER TABLE archive ADD z int NOT NULL DEFAULT 1", ""},
+		{whole, alone, "ALTER TABLE t ADD why reason DEFAULT 'gone'; ALTER TABLE archive ALTER why SET NOT NULL", "1|gone"},
+		{whole, alone, "ALTER TABLE t ADD why reason DEFAULT 'gone'; ALTER TABLE archive ADD CHECK (why IS NOT NULL)", "1|gone"},
+		{"BEGIN PERFORM current_setting('app.user'); EXCEPTION WHEN undefined_object THEN " + gone + "; END", block, "ALTER TABLE t ADD note text", "1|gone"},
 	} {
 		path := fmt.Sprintf("SET search_path = s%d, public", i)
 		migrator.Do(fmt.Sprintf("CREATE SCHEMA s%d; %s", i, path))
@@ -78,6 +83,30 @@ func TestAHandlerEndsNoErrorOfOutdatedCode(t *testing.T) {
 		}
 		gives(t, caller, "SELECT id, why::text FROM archive", c.want)
 	}
+}
+
+// Such a trigger writes no row of its own table, so its replacement does not fail the commit.
+func TestAReplacedTriggerThatRoutesRowsLosesNone(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	migrator, holder, caller := node.Connect(), node.Connect(), node.Connect()
+	routes := func(name, why string) string {
+		return fmt.Sprintf(`CREATE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM FROM gate;
+				BEGIN INSERT INTO events VALUES (new.id, %[2]s); EXCEPTION WHEN OTHERS THEN NULL; END; RETURN NULL; END$$;
+			CREATE OR REPLACE TRIGGER g BEFORE INSERT ON inbox FOR EACH ROW EXECUTE FUNCTION %[1]s();`, name, why)
+	}
+	migrator.Do("CREATE TABLE gate (); CREATE TABLE inbox (id int PRIMARY KEY); CREATE TABLE events (id int PRIMARY KEY, why text);" + routes("first", "NULL"))
+	holder.Do("BEGIN; LOCK gate")
+	waits := node.Point("tablelock.wait")
+	before := waits.Hits()
+	done := caller.Go("INSERT INTO inbox VALUES (1), (2)")
+	waits.AwaitHits(before + 1)
+	migrator.Do(routes("next", "'new'") + "ALTER TABLE events ALTER why SET NOT NULL")
+	holder.Do("ROLLBACK")
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	gives(t, caller, "SELECT id, why FROM events ORDER BY id", "1|new 2|new")
 }
 
 func TestACancellationOutranksAnErrorThatAHandlerWouldTake(t *testing.T) {
