@@ -165,7 +165,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		hides := func(earlier *expr.Func) bool { // on search_path
 			return candidates[earlier].object != nil && candidates[earlier].object.Namespace != t.Namespace && slices.Equal(earlier.Args, f.Args)
 		}
-		if f != nil && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
+		if f != nil && s.takesRows(c, n, args, len(others) > 0) && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
 			signatures, candidates[f] = append(slices.DeleteFunc(signatures, isTwin), f), c
 		}
 	}
@@ -205,6 +205,29 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		call.Collation, err = s.collationOfCall(n, args)
 	}
 	return call, nil, err
+}
+
+// takesRows reports whether the parameters that have a row type can take their arguments. All rows are typed as text, so
+// resolve cannot tell. A row from a variable or a function is known only by its fields, which then decide against a built-in rival.
+func (s clauseBinder) takesRows(c candidate, n *pg.FuncCall, args []*expr.Expr, hasRivals bool) bool {
+	for i, place := range c.places {
+		wanted, arg := c.params[place].Type.Row, cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i])
+		if wanted == 0 || args[i].Type.Is(datum.Unknown) || arg.GetRowExpr() != nil {
+			continue
+		}
+		if ref := arg.GetColumnRef(); ref != nil {
+			if of := s.wholeRow(ref).Of; of == wanted {
+				continue
+			} else if of != 0 {
+				return false
+			}
+		}
+		fields, _ := RowFields(s.Routines.Schema, wanted)
+		if hasRivals && !slices.EqualFunc(s.FieldsOf(args[i]), fields, func(a Column, b expr.Field) bool { return a.Name == b.Name }) {
+			return false
+		}
+	}
+	return true
 }
 
 // collationOfCall returns the one that a routine gets from its arguments.

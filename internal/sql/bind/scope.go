@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -20,6 +21,8 @@ type Relation struct {
 	Name    string // empty for a join without an alias
 	Schema  string // that may qualify the name; empty for an alias
 	Columns []Column
+	// Of is the table or the view whose type a whole row has, or 0.
+	Of catalog.TableID
 	// Row, if it is set, has the columns of a whole row instead. That of a table or a view takes no notice of an alias.
 	Row []Column
 	// RowID is the hidden key of a table that has no other. Only an outer join makes it NULL.

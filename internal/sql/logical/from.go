@@ -145,6 +145,9 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	for i := 0; isView && len(alias.GetColnames()) > 0 && i < len(result.Columns); i++ {
 		s.scope[0].Row = append(s.scope[0].Row, bind.Column{Name: result.Columns[i].Name, Type: result.Columns[i].Type, Slot: result.IDs[i]})
 	}
+	if isView {
+		s.scope[0].Of = b.Uses[uses].StoredID()
+	}
 	if alias == nil {
 		s.scope[0].Schema = schema
 	}
@@ -184,7 +187,7 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 
 // TableRelation returns the columns of t as expressions may name them, by position.
 func TableRelation(t *catalog.Table) bind.Relation {
-	relation := bind.Relation{Name: t.Name, Schema: catalog.PublicName, Columns: make([]bind.Column, 0, len(t.Columns))}
+	relation := bind.Relation{Name: t.Name, Of: t.ID, Schema: catalog.PublicName, Columns: make([]bind.Column, 0, len(t.Columns))}
 	for slot, column := range t.Columns {
 		if !column.Hidden {
 			relation.Columns = append(relation.Columns, bind.Column{Name: column.Name, Type: column.Type, NotNull: column.NotNull, Collation: column.Collation, Slot: slot})
