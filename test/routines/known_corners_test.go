@@ -15,12 +15,21 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
 		CREATE TABLE times (id int PRIMARY KEY, at timestamptz, day date);
 		INSERT INTO times VALUES (1, '2020-01-01', '2020-01-01'), (2, 'infinity', '300000-01-01');
-		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n'`)
+		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
+		CREATE TABLE twin (LIKE t); INSERT INTO twin VALUES (2, 0);
+		CREATE FUNCTION to_json(r t) RETURNS json LANGUAGE sql RETURN json '0';
+		CREATE FUNCTION shown(r twin) RETURNS json LANGUAGE plpgsql AS 'BEGIN RETURN to_json(r); END';
+		CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
+			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$`)
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT bump() FROM t FOR UPDATE", ""},
 		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
 		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
 		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
+		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
+		{"SELECT try($$convert_from('a', 'foo')$$)", "caught"},
+		{"SELECT try('chr(0)')", "caught"},
+		{"SELECT try($$date 'J2451187'$$)", "ok"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {

@@ -1,6 +1,11 @@
 package wire
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/tools/knownbug"
+)
 
 func TestABatchedCopyWithoutAListGoesOnAfterANewColumn(t *testing.T) {
 	node := startNode(t)
@@ -20,4 +25,18 @@ func TestABatchedCopyWithoutAListGoesOnAfterANewColumn(t *testing.T) {
 		c.exchange(change.outcome+" Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
 		c.exchange(`RowDescription Row["1"] SELECT_1 Ready(I)`, query("SELECT count(DISTINCT to_jsonb(t) - 'k') FROM t"))
 	}
+}
+
+func TestKnownBugANewColumnEndsABatchedCopyBeforeItsFirstBatch(t *testing.T) {
+	node := startNode(t)
+	check, c := node.Connect(), connect(t, node)
+	check.Do("CREATE TABLE t (k int PRIMARY KEY, price int)")
+	c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = 2"), query("COPY t FROM STDIN"))
+	check.Do("ALTER TABLE t ADD fee int; ALTER TABLE t ALTER fee SET DEFAULT 1") // which makes the batch run again
+	c.send(copyRows("1\t7\n2\t7\n3\t7\n")...)
+	var bug error
+	if got := c.receive(); got != "COPY_3" {
+		bug = fmt.Errorf("the COPY has ended with %s", got)
+	}
+	knownbug.Expect(t, bug)
 }
