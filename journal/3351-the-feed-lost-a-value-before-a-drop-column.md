@@ -19,4 +19,5 @@ Test: `TestAWriteArrivesWithAColumnThatItsBlockThenDrops`.
 
 A stored row does not say under which definition it was written. So with writes on both sides, a NULL from before the drop is left out, and a column whose name another has taken is never sent.
 If the table stays, a column that the block itself has added is not put back: the table may be online, and others' rows would get it.
+A second check found two more: [3390](3390-what-the-last-check-left.md).
 A fix needs a definition for each row. `TestKnownBugAValueDoesNotArriveIfItsColumnIsReplaced` shows one of these.

@@ -1128,6 +1128,11 @@ This page is generated. [README.md](README.md) says how.
 | [3328](3328-a-triggers-condition-saw-its-own-statement.md) | A trigger's condition saw what its statement had written | current |
 | [3329](3329-a-handler-swallowed-a-migration.md) | A trigger's statement did not fit the schema after a migration | current |
 | [3330](3330-a-handler-swallowed-an-outage.md) | A handler caught an outage | current |
+| [3331](3331-a-moved-column-cost-a-join-its-key.md) | A moved column cost a join its key | current |
+| [3332](3332-a-handler-ended-an-error-of-an-outdated-row.md) | A handler ended the error of an outdated row | current |
+| [3333](3333-a-replaced-routing-trigger-lost-rows.md) | A replaced trigger that routes rows lost them | current |
+| [3334](3334-a-function-took-another-tables-row.md) | A function took another table's row | current |
+| [3335](3335-others-cannot-tell-bad-input-from-a-limit.md) | OTHERS cannot tell all bad input from our limits | current |
 | [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
 | [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
 | [3342](3342-an-increment-ended-within-a-commit.md) | An increment that ended within a commit lost a dropped sequence's value | current |
@@ -1139,6 +1144,11 @@ This page is generated. [README.md](README.md) says how.
 | [3348](3348-an-import-computed-in-utc.md) | An import computed in UTC | current |
 | [3349](3349-a-restore-heeded-the-output-style.md) | A restore heeded its session's output style | current |
 | [3350](3350-rows-that-ran-together-alike.md) | Rows without a key ran together alike | current |
+| [3351](3351-the-feed-lost-a-value-before-a-drop-column.md) | The feed lost a value that was written before a DROP COLUMN | current |
+| [3352](3352-a-lost-manifest-stopped-all-backups.md) | A full backup's lost manifest stopped all later backups | current |
+| [3353](3353-a-past-reader-saw-moved-rows-twice.md) | A reader of past definitions saw moved rows twice | current |
+| [3354](3354-a-restore-to-a-moment-skipped-a-counter.md) | A restore to a moment skipped a sequence's counter | current |
+| [3355](3355-a-dump-had-a-routine-before-its-default.md) | A dump had a routine before the serial in its default | current |
 | [3360](3360-an-index-came-and-went-in-a-lapse.md) | An index came and went while a block's node had no lease | current |
 | [3361](3361-a-block-forgot-its-first-index.md) | A block that had lost its lock forgot its first index | current |
 | [3362](3362-a-blocks-own-reindex-hid-a-lost-lock.md) | A block's own REINDEX hid a lost lock | current |
@@ -1149,6 +1159,7 @@ This page is generated. [README.md](README.md) says how.
 | [3367](3367-holding-the-safe-point-for-an-old-insert.md) | Holding the safe point for an old insert costs too much | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
 | [3369](3369-a-block-trusted-an-old-safe-point.md) | A block trusted its node's old safe point | current |
+| [3370](3370-an-upsert-kept-a-replaced-default.md) | An upsert or a reinsert committed a replaced default | current |
 | [3380](3380-one-of-two-members-ends-an-epoch.md) | One of two members ends an epoch | current |
 | [3381](3381-a-drop-stopped-every-full-node.md) | A drop stopped every full node | current |
 | [3382](3382-deletions-took-the-whole-reserve.md) | Deletions took the whole reserve | current |
@@ -1156,6 +1167,7 @@ This page is generated. [README.md](README.md) says how.
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [3385](3385-one-cut-link.md) | One cut link fails statements | current |
 | [3388](3388-a-cold-start-asks-for-expired-samples.md) | A cold start asks for expired samples | current |
+| [3390](3390-what-the-last-check-left.md) | What the last check of these fixes left | current |
 | [3400](3400-others-caught-our-limits.md) | A handler for OTHERS caught our own limits | current |
 | [3401](3401-a-handler-ended-an-error-of-outdated-code.md) | A handler ended an error of outdated code | current |
 | [3402](3402-a-batched-copy-met-a-new-column.md) | A batched COPY ended at a new column | current |
