@@ -10,8 +10,8 @@ Subject: Bugs that independent checks found.
 **The fix.** The timekeeper asks every node for its interval anyway. One whose sample has expired now answers with the time that it leads to, and no term. A cold start begins at the latest of those. Earlier releases send and read nothing there.
 So the node that holds a lease keeps that lease's time running, if the timekeeper reaches it. If not, it has no time, and serves nothing until it does.
 
-**Turned down.** A lease could also end by the holder's own clock. But the shards judge a commit by cluster time, so late commits would still have passed.
+**Turned down.** A lease could also end by the holder's own clock. But the shards judge a commit by cluster time, so late commits would still have passed. It came all the same: [3391](3391-a-lease-ends-by-its-holders-clock-too.md).
 
-**What is left.** A node that is cut off from its peers during the cold start, and is the only one to have had a sample, can still keep its lease a few seconds longer. That is safe, since all nodes judge it by the same time.
+**What this left.** A node that is cut off from its peers during the cold start, and is the only one to have had a sample, could still keep its lease a few seconds longer. That is safe, since all nodes judge it by the same time.
 
 **Test.** `TestAColdStartCountsTheTimeSinceAnotherNodesLastSample`. The seed's course changes with the code, so it proves nothing by passing.

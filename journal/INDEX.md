@@ -1168,6 +1168,7 @@ This page is generated. [README.md](README.md) says how.
 | [3385](3385-one-cut-link.md) | One cut link fails statements | current |
 | [3388](3388-a-cold-start-asks-for-expired-samples.md) | A cold start asks for expired samples | current |
 | [3390](3390-what-the-last-check-left.md) | What the last check of these fixes left | current |
+| [3391](3391-a-lease-ends-by-its-holders-clock-too.md) | A lease ends by its holder's clock too | current |
 | [3400](3400-others-caught-our-limits.md) | A handler for OTHERS caught our own limits | current |
 | [3401](3401-a-handler-ended-an-error-of-outdated-code.md) | A handler ended an error of outdated code | current |
 | [3402](3402-a-batched-copy-met-a-new-column.md) | A batched COPY ended at a new column | current |

@@ -33,6 +33,7 @@ type grant struct {
 	schema    *catalog.Schema
 	serial    uint64 // 0, unless the lease is a single commit's (HoldFor)
 	end       atomic.Int64
+	deadline  atomic.Int64 // the rawtime.Instant a period after it was last asked for
 	holds     atomic.Int64
 	lastRead  atomic.Int64 // the highest Hold.Now; a clock's `latest` can step back
 	retired   atomic.Bool  // it gives no more holds
@@ -45,6 +46,10 @@ func newGrant(schema *catalog.Schema) *grant {
 }
 
 func (g *grant) endsAt() base.Timestamp { return base.Timestamp(g.end.Load()) }
+
+// isOverdue reports whether the lease has run out by the node's own clock. That can come before its end, since cluster time stands still
+// when the time quorum is ahead of the timekeeper, or there is none. To go on would be safe, but a lease is promised to last only a period.
+func (g *grant) isOverdue() bool { return int64(rawtime.Now()) >= g.deadline.Load() }
 
 // A Hold is a reference count that keeps the node from releasing a lease early. A
 // statement has one while it takes its schema and timestamp, and a commit while it runs.
@@ -106,7 +111,7 @@ func (h *Holder) hold(ctx context.Context, catalogOnly bool) (Hold, error) {
 		// count is read, so either this hold fails or the release waits for it.
 		g.holds.Add(1)
 		now, err := h.clock.Now()
-		if end := g.endsAt(); err == nil && Usable(end, now) && !g.retired.Load() && (catalogOnly || g.confirmed.Load()) {
+		if end := g.endsAt(); err == nil && Usable(end, now) && !g.isOverdue() && !g.retired.Load() && (catalogOnly || g.confirmed.Load()) {
 			raise(&g.lastRead, int64(now.Latest))
 			return Hold{Schema: g.schema, End: end, Now: now.Latest, grant: g}, nil
 		}
@@ -125,7 +130,7 @@ func (h *Holder) Check() error { return h.check(h.current.Load()) }
 
 func (h *Holder) check(g *grant) error {
 	now, err := h.clock.Now()
-	if err == nil && !Usable(g.endsAt(), now) {
+	if err == nil && (!Usable(g.endsAt(), now) || g.isOverdue()) {
 		return errNoLease
 	}
 	return err

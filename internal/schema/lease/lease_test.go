@@ -421,3 +421,19 @@ func BenchmarkHold(b *testing.B) {
 		hold.Release()
 	}
 }
+
+// An end that moves away is what the holder sees while cluster time stands still.
+func TestALeaseLastsOnlyAPeriodByItsHoldersClock(t *testing.T) {
+	c := newCluster(t, brief)
+	h := c.start(Config{})
+	h.stop()
+	h.keeping.Wait()
+	h.current.Load().end.Add(int64(forever))
+	c.eventually("the lease to run out", func() bool { return h.Check() == errNoLease })
+	ctx, cancel := context.WithTimeout(t.Context(), gapPoll)
+	defer cancel()
+	if hold, err := h.HoldCatalog(ctx); err == nil {
+		hold.Release()
+		t.Error("it still gives holds")
+	}
+}
