@@ -532,6 +532,7 @@ This page is generated. [README.md](README.md) says how.
 | [3150](3150-a-check-of-the-fault-tests-since-the-release.md) | A check of the fault tests that changed since the release | current |
 | [3217](3217-nodes-of-unit-tests-shared-a-directory.md) | The nodes of some unit tests shared one scratch directory | current |
 | [3386](3386-three-easings-undone.md) | Three easings undone | current |
+| [3500](3500-a-test-queued-for-a-second-turn.md) | A test queued for a second turn | current |
 
 ## Benchmarks and runs on separate machines
 

@@ -110,7 +110,7 @@ func TestEverythingComesBackOnAClusterOfAnotherSize(t *testing.T) {
 	refused(t, "is not empty")(backup.Restore(t.Context(), options(source, dir)))
 	source.Node(1).Kill()
 
-	target := source.Beside(t, testcluster.Options{Shards: 3, Secure: true})
+	target := testcluster.Start(t, testcluster.Options{Shards: 3, Secure: true})
 	to := target.Node(2).Connect()
 	badBackupsAreRefused(t, target, dir)
 	must(backup.Restore(t.Context(), options(target, dir)))
@@ -352,7 +352,7 @@ func TestBackupAndRestoreOutliveFaults(t *testing.T) {
 	}
 
 	// The restore is killed too, and then loses a node.
-	target := source.Beside(t, testcluster.Options{Shards: 5, Flags: []string{"--lease", "2s"}})
+	target := testcluster.Start(t, testcluster.Options{Shards: 5, Flags: []string{"--lease", "2s"}})
 	to := target.Node(1).Connect()
 	runRestore := func(ctx context.Context) error {
 		slow := options(target, dir)

@@ -74,7 +74,7 @@ func TestIncrementsRestoreAnyMomentThatTheyCover(t *testing.T) {
 		n.Kill()
 	}
 
-	target := source.Beside(t, testcluster.Options{Nodes: 1, Shards: 3})
+	target := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 3})
 	to, restoring := target.Node(1).Connect(), options(target, dir)
 	for at, phrase := range map[string]string{fmt.Sprint(uncovered): "does not cover", fmt.Sprint(first.Snapshot - 1): "does not cover", "2027-01-08 12:30:00": "with a zone"} {
 		restoring.At = at

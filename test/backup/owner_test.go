@@ -23,7 +23,7 @@ func TestAUserGainsNoObjectByRestoringIt(t *testing.T) {
 	must(backup.Backup(t.Context(), options(source, dir)))
 	source.Node(1).Kill()
 
-	target := source.Beside(t, testcluster.Options{Nodes: 1, Shards: 1})
+	target := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	to, asOps := target.Node(1).Connect(), options(target, dir)
 	to.Do("CREATE USER ops SUPERUSER")
 	asOps.DSNs = []string{target.Node(1).DSNFor("ops", "ledgerline")}

@@ -61,7 +61,7 @@ func TestEveryDefinitionCanBeRestoredTwice(t *testing.T) {
 	marker := fmt.Sprint("ledgerline_restore_", must(backup.Backup(t.Context(), options(source, dir))).Snapshot)
 	source.Node(1).Kill()
 
-	target := source.Beside(t, testcluster.Options{Nodes: 1, Shards: 1})
+	target := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	to := target.Node(1).Connect()
 	to.Do("CREATE TABLE " + marker + " (part int, batch int, PRIMARY KEY (part, batch)); CREATE VIEW obstacle AS TABLE " + marker)
 	refused(t, "other objects depend on it")(backup.Restore(t.Context(), options(target, dir)))

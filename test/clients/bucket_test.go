@@ -118,7 +118,7 @@ func TestABackupGoesToABucketAndComesBack(t *testing.T) {
 	scratch := t.TempDir()
 	s.run(ledgerline, "backup", "verify", "--from", url, "--restore-in", scratch)
 	must(t, os.Remove(scratch)) // so it is empty
-	target := cluster.Beside(t, testcluster.Options{Nodes: 1, Shards: 3}).Node(1)
+	target := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 3}).Node(1)
 	s.run(ledgerline, "restore", "--dsn", target.DSN, "--from", url)
 	wantSame(t, "the restored table", strings.Join(target.Connect().Rows("TABLE orders ORDER BY id"), "\n"), want)
 

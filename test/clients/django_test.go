@@ -20,7 +20,7 @@ func TestDjango(t *testing.T) {
 	for _, step := range []string{"migrate", "describe", "order"} {
 		wantSame(t, step, ours.python(shop, step), postgres.python(shop, step))
 	}
-	moveTheShop(t, cluster, ours, postgres)
+	moveTheShop(t, ours, postgres)
 
 	trade := server{t: t, dsn: cluster.DSNs()[1]}.command(installed("python/bin/python"), shop, "trade")
 	var failure bytes.Buffer

@@ -68,21 +68,10 @@ type Cluster struct {
 // Start starts a cluster, and returns once every node serves SQL.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	options.binary(t)
+	binary := options.binary(t)
 	AwaitTurn(t, options.nodes())
-	return start(t, options)
-}
-
-// Beside starts a second cluster in c's turn. To wait for a second turn could deadlock.
-func (c *Cluster) Beside(t testing.TB, options Options) *Cluster {
-	t.Helper()
-	return start(t, options)
-}
-
-func start(t testing.TB, options Options) *Cluster {
-	t.Helper()
 	supervised, err := supervisor.Open(supervisor.Options{
-		Binary: options.binary(t),
+		Binary: binary,
 		Dir:    t.TempDir(),
 		Nodes:  options.nodes(),
 		Shards: cmp.Or(options.Shards, 4),

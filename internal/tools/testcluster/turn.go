@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,18 +17,39 @@ import (
 // one whose tests run in sequence would wait behind hundreds of tests each time, until "go test" timed it out.
 var queue sync.Mutex
 
+// holders has the names of the tests that hold a turn.
+var holders sync.Map
+
 // AwaitTurn waits until the machine has room for that many nodes, and holds it until
 // the test ends. Start calls it; so should a test that starts nodes in some other way.
+//
+// A test's later clusters, and those of its subtests, share its turn. To wait
+// for another could deadlock, and would count against the first one's limit.
 func AwaitTurn(t testing.TB, nodes int) {
 	t.Helper()
+	if hasTurn(t.Name()) {
+		return
+	}
 	began := time.Now()
 	queue.Lock()
 	defer queue.Unlock()
 	held, err := turn.Await(turn.Work{Nodes: nodes, Race: underRaceDetector()})
 	check(t, err)
 	t.Cleanup(held.End)
+	holders.Store(t.Name(), true)
+	t.Cleanup(func() { holders.Delete(t.Name()) })
 	t.Attr(tier.TurnAttribute, time.Since(began).String())
 	limitTurn(t)
+}
+
+// hasTurn says whether the named test, or one that it is a part of, holds a turn.
+func hasTurn(name string) bool {
+	for holder := range holders.Range {
+		if strings.HasPrefix(name+"/", holder.(string)+"/") {
+			return true
+		}
+	}
+	return false
 }
 
 // timeoutVariable names a limit on how long a test may hold its turn. It takes the place of the
