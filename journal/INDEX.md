@@ -1180,3 +1180,6 @@ This page is generated. [README.md](README.md) says how.
 | [3420](3420-a-starting-node-gives-its-receipts.md) | A starting node gives its receipts | current |
 | [3421](3421-real-disks-count-as-old-after-a-start-on-copies.md) | Real disks count as old after a start on copies | current |
 | [3422](3422-a-frozen-node-called-itself-ready.md) | A frozen node called itself ready | current |
+| [3501](3501-a-new-column-broke-a-view-with-a-row-argument.md) | A new column broke a view with a row argument | current |
+| [3502](3502-an-outer-join-skipped-a-users-to-json.md) | An outer join skipped a user's to_json | current |
+| [3503](3503-small-differences-that-are-left.md) | Small differences that are left | current |

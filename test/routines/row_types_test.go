@@ -29,3 +29,31 @@ func TestAFunctionOfOneTablesRowsTakesNoOthers(t *testing.T) {
 	}
 	conn.Fails(pgerr.UndefinedFunction, "SELECT whose(twin) FROM twin")
 }
+
+const usersAndOrders = `CREATE TABLE users (id int PRIMARY KEY, name text, secret text); INSERT INTO users VALUES (1, 'ann', 'pw');
+	CREATE TABLE orders (id int PRIMARY KEY, buyer int); INSERT INTO orders VALUES (1, 1), (2, 9);
+	CREATE FUNCTION name_of(r users) RETURNS text LANGUAGE plpgsql STRICT AS 'BEGIN RETURN coalesce(r.name, ''nameless''); END';`
+
+func TestAFunctionGetsTheRowOfAnOuterJoin(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do(usersAndOrders + "CREATE FUNCTION to_json(r users) RETURNS json LANGUAGE sql RETURN json_build_array(r.name)")
+	const joined = " FROM orders o LEFT JOIN users u ON u.id = o.buyer"
+	gives(t, conn, "SELECT string_agg(to_json(u)::text, ' ' ORDER BY o.id)"+joined, `["ann"] [null]`)
+	gives(t, conn, "SELECT string_agg(coalesce(name_of(u), 'nobody'), ' ' ORDER BY o.id)"+joined, "ann nobody")
+	gives(t, conn, "SELECT to_json(o) FROM users u LEFT JOIN orders o ON u.id = o.buyer", `{"id":1,"buyer":1}`)
+}
+
+func TestAViewPassesARowWithItsPresentColumns(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do(usersAndOrders + `CREATE VIEW names AS SELECT name_of(users) FROM users; CREATE MATERIALIZED VIEW kept AS SELECT name_of(u) FROM users u;
+		CREATE VIEW beneath AS SELECT name FROM users;
+		CREATE FUNCTION first_of(r beneath) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r.name; END';
+		CREATE VIEW above AS SELECT first_of(beneath) FROM beneath`)
+	for _, change := range []string{"ALTER TABLE users ADD email text", "ALTER TABLE users RENAME secret TO hidden", "CREATE OR REPLACE VIEW beneath AS SELECT name, id FROM users"} {
+		conn.Do(change)
+		conn.Do("REFRESH MATERIALIZED VIEW kept")
+		gives(t, conn, "SELECT * FROM names, kept, above", "ann|ann|ann")
+	}
+}

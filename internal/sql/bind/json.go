@@ -91,40 +91,42 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 		}
 		return nullIf(s.typedParam(row.param), object), nil
 	}
-	var relation Relation
+	var isNull *expr.Expr
 	if ref := n.GetColumnRef(); ref != nil {
-		relation = s.wholeRow(ref)
-	}
-	if relation.Row != nil {
-		relation.Columns = relation.Row
-	}
-	for _, column := range relation.Columns {
-		if !column.System {
-			fields = append(fields, column)
+		var err error
+		if fields, isNull, err = s.wholeRow(ref).asValue(); err != nil {
+			return nil, err
 		}
 	}
 	object, err := s.object(fields)
 	if err != nil || len(fields) == 0 {
 		return nil, err
 	}
-	if err := s.Meter.Reserve(len(object.Args) * nodeBytes); err != nil || !relation.Nullable {
+	if err := s.Meter.Reserve(len(object.Args) * nodeBytes); err != nil || isNull == nil {
 		return object, err
 	}
-	// Where an outer join has found no row, the whole is NULL.
-	if !slices.ContainsFunc(relation.Columns, func(c Column) bool { return c.NotNull }) {
-		return nil, pgerr.Unsupported("a whole row from an outer join, unless it is of a table with a NOT NULL column,")
+	return nullIf(isNull, object), nil
+}
+
+// asValue returns the fields of the relation's whole row and, under an outer join, the condition that no row was found.
+func (r Relation) asValue() (fields []Column, isNull *expr.Expr, err error) {
+	if r.Row != nil {
+		r.Columns = r.Row
+	}
+	fields = slices.DeleteFunc(slices.Clone(r.Columns), func(c Column) bool { return c.System })
+	switch {
+	case !r.Nullable || len(fields) == 0:
+		return fields, nil, nil
+	case !slices.ContainsFunc(r.Columns, func(c Column) bool { return c.NotNull }):
+		return nil, nil, pgerr.Unsupported("a whole row from an outer join, unless it is of a table with a NOT NULL column,")
+	case r.RowID != nil:
+		return fields, expr.NewIsNull(r.RowID), nil
 	}
 	var nulls []*expr.Expr // no one column will do: the snapshot may be older than its NOT NULL
-	for _, column := range relation.Columns {
-		if !column.System {
-			nulls = append(nulls, expr.NewIsNull(column.Expr()))
-		}
+	for _, field := range fields {
+		nulls = append(nulls, expr.NewIsNull(field.Expr()))
 	}
-	if relation.RowID != nil {
-		nulls = []*expr.Expr{expr.NewIsNull(relation.RowID)}
-	}
-	args := []*expr.Expr{expr.NewAnd(nulls...), expr.NewConst(datum.Null, object.Type), object}
-	return &expr.Expr{Op: expr.Case, Type: object.Type, Args: args}, nil
+	return fields, expr.NewAnd(nulls...), nil
 }
 
 // wholeRow returns the relation that t or t.* stands for, or one without columns.

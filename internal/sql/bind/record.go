@@ -213,13 +213,15 @@ func (s clauseBinder) recordOr(n *pg.Node) (*expr.Expr, error) {
 		}
 		fields = append(fields, Column{Name: "f" + strconv.Itoa(i+1), Type: value.Type, Merged: value})
 	}
+	var isNull *expr.Expr
 	if ref := n.GetColumnRef(); ref != nil {
-		if relation := s.wholeRow(ref); !relation.Nullable {
-			fields = slices.DeleteFunc(slices.Clone(relation.Columns), func(c Column) bool { return c.System })
+		var err error
+		if fields, isNull, err = s.wholeRow(ref).asValue(); err != nil {
+			return nil, err
 		}
 	}
 	if len(fields) == 0 {
 		return s.bind(n)
 	}
-	return s.record(fields, nil), s.Meter.Reserve(len(fields) * nodeBytes)
+	return s.record(fields, isNull), s.Meter.Reserve(len(fields) * nodeBytes)
 }

@@ -286,8 +286,8 @@ func (b *Binder) MeansRoutine(n *pg.FuncCall, scope Scope, clause Clause) (bool,
 		return true, nil
 	}
 	call, _, err := b.ResolveRoutine(n, others, scope, clause)
-	// The built-in one takes more, such as the whole row of an outer join.
-	if pgerr.Is(err, pgerr.FeatureNotSupported) || convertsArguments && pgerr.Is(err, pgerr.UndefinedFunction) {
+	// The built-in one takes more, such as a whole row where the routine wants text.
+	if call == nil && pgerr.Is(err, pgerr.FeatureNotSupported) || convertsArguments && pgerr.Is(err, pgerr.UndefinedFunction) {
 		return false, nil
 	}
 	return call != nil, err
