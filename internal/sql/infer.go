@@ -42,7 +42,8 @@ func (s *Session) inferAgain(ctx context.Context, p *Portal, schema *catalog.Sch
 	}
 	sameName := func(a, b plan.Column) bool { return a.Name == b.Name }
 	switch old, now := p.target.plan.Copy, next.plan.Copy; {
-	case old != nil && !slices.EqualFunc(old.Columns, now.Columns, sameName):
+	// A COPY TO of text that has sent nothing takes the new columns, as if it had come later.
+	case old != nil && (old.In || p.sent || old.Format == plan.CopyBinary) && !slices.EqualFunc(old.Columns, now.Columns, sameName):
 		return pgerr.ErrResultChanged
 	case old != nil && !copyGoesOn(old, now) && (p.sent || old.Format == plan.CopyBinary):
 		return errRetyped

@@ -115,9 +115,8 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, later bool, c
 	if err == nil {
 		err = copied(b.manifest)
 	}
-	if hasCode(err, pgerr.SnapshotTooOld) || hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.NotInPrerequisiteState) || errors.Is(err, errAltered) {
-		b.release(ctx)
-		return nil, fmt.Errorf("this backup cannot be finished, as its snapshot has expired or a table has been dropped, truncated or altered; remove %s and begin again: %w", files.Path("*"), err)
+	if isSpoiled(err) {
+		return nil, b.giveUp(ctx, err)
 	}
 	if err != nil {
 		return nil, err

@@ -49,6 +49,15 @@ func Parse(name string) (Place, error) {
 	return Dir(name), nil
 }
 
+// IsLocked reports whether a place's Claim keeps other writers out.
+func IsLocked(p Place) bool {
+	if part, ok := p.(prefixed); ok {
+		return IsLocked(part.Place)
+	}
+	_, local := p.(Dir)
+	return local
+}
+
 // Read returns the whole of a small file.
 func Read(ctx context.Context, p Place, name string) ([]byte, error) {
 	file, err := p.Open(ctx, name)
