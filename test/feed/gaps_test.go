@@ -203,6 +203,50 @@ func TestAWriteArrivesWithAColumnThatItsBlockThenDrops(t *testing.T) {
 	}
 }
 
+func TestAnOldRowWithoutAKeyHasTheColumnThatItsBlockDrops(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	c := subscribe(t, conn, "p", "FOR ALL TABLES")
+	c.start(n)
+	const drop = "INSERT INTO t VALUES (2, 2, 2); ALTER TABLE t DROP v; "
+	for _, test := range []struct{ columns, block, want string }{
+		{"id int, v int", "UPDATE t SET n = v, v = NULL; ALTER TABLE t DROP v; INSERT INTO t VALUES (2, 2)", "[{update t 1|42|0 1|NULL|42} {insert t  2|2}]"},
+		// A write after the drop must give a subscriber no NULL.
+		{"id int, v int", drop + "UPDATE t SET id = 1, n = 5 WHERE id = 1", "[{update t 1|42|0 1|42|5} {insert t  2|2|2}]"},
+		{"id int PRIMARY KEY, v int", drop + "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 5)", "[{update t  1|5} {insert t  2|2|2}]"},
+	} {
+		conn.Do("CREATE TABLE t (" + test.columns + ", n int)")
+		conn.Do("INSERT INTO t VALUES (1, 42, 0)")
+		c.expect(conn, "insert t 1|42|0")
+		conn.Do("BEGIN; " + test.block + "; COMMIT")
+		var got []change
+		c.catchUp(conn, func(changes []change) { got = append(got, changes...) })
+		if fmt.Sprint(got) != test.want {
+			t.Errorf("%s: %s: got %v, want %s", test.columns, test.block, got, test.want)
+		}
+		conn.Do("DROP TABLE t")
+	}
+}
+
+func TestKnownBugAValueDoesNotArriveIfItsColumnIsDroppedInARewrite(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int, n int)")
+	c := subscribe(t, conn, "p", "FOR TABLE t")
+	c.start(n)
+	conn.Do("BEGIN; INSERT INTO t VALUES (1, 424242, 2); ALTER TABLE t DROP v; ALTER TABLE t ALTER n TYPE text; COMMIT")
+	var got []change
+	c.catchUp(conn, func(changes []change) { got = append(got, changes...) })
+	if !strings.HasSuffix(fmt.Sprint(got), "{insert t  1|2}]") {
+		t.Fatalf("the row has not arrived as the table has it: %v", got)
+	}
+	bug := errors.New("the value has not arrived")
+	if strings.Contains(fmt.Sprint(got), "424242") {
+		bug = nil
+	}
+	knownbug.Expect(t, bug)
+}
+
 func TestKnownBugAValueDoesNotArriveIfItsColumnIsReplaced(t *testing.T) {
 	t.Parallel()
 	n, conn := startOne(t)

@@ -136,10 +136,14 @@ func (t *Table) revive(former []Column) (slots []int) {
 }
 
 // ForRow returns t as a row of the change feed has it. A column that was dropped between a transaction's writes is left out if the row has no value there.
-func (t *Table) ForRow(row []datum.Datum) *Table {
+// But without a key, a subscriber needs the old row's value to find it. An update after the drop keeps that value, so its NULL was written.
+func (t *Table) ForRow(before, after []datum.Datum) *Table {
 	own := t
 	for slot := range t.Columns {
-		if c := &t.Columns[slot]; c.Dropped && !c.Hidden && row[slot].IsNull() {
+		if c := &t.Columns[slot]; c.Dropped && !c.Hidden && after[slot].IsNull() {
+			if before != nil && !before[slot].IsNull() && !t.Primary().Constraint {
+				continue
+			}
 			if own == t {
 				own = t.forReading(true)
 			}

@@ -105,7 +105,7 @@ func visibleColumns(t *catalog.Table) (n uint16) {
 
 func (e *encoder) Row(schema *catalog.Schema, t *catalog.Table, before, after []datum.Datum) error {
 	if after != nil {
-		t = t.ForRow(after)
+		t = t.ForRow(before, after)
 	}
 	d, err := e.describe(schema, t)
 	if err != nil {
