@@ -1183,3 +1183,7 @@ This page is generated. [README.md](README.md) says how.
 | [3501](3501-a-new-column-broke-a-view-with-a-row-argument.md) | A new column broke a view with a row argument | current |
 | [3502](3502-an-outer-join-skipped-a-users-to-json.md) | An outer join skipped a user's to_json | current |
 | [3503](3503-small-differences-that-are-left.md) | Small differences that are left | current |
+| [3504](3504-full-followers-refused-a-delete.md) | Full followers refused a DELETE | current |
+| [3510](3510-ddl-stopped-a-chain-of-backups.md) | One DROP COLUMN stopped a chain of backups | current |
+| [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
+| [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |

@@ -133,3 +133,32 @@ func TestLargeDeletionsStopBeforeTheReserveIsGone(t *testing.T) {
 	}
 	conn.Do("DROP TABLE wide")
 }
+
+func TestALargeDeletionGoesOnWhileFullFollowersKeepHalfOfTheirReserve(t *testing.T) {
+	c := startLoaded(t, 3)
+	followers := c.Nodes[1:]
+	for _, n := range followers {
+		moveToSmallDisk(t, n)
+		n.AwaitReady()
+	}
+	conn := c.Node(1).Connect()
+	awaitCode(t, conn, "", "CREATE TABLE IF NOT EXISTS wide (key text PRIMARY KEY)")
+	awaitCode(t, conn, "", "INSERT INTO wide SELECT g || repeat('x', 1000) FROM generate_series(1, 1500) g ON CONFLICT DO NOTHING") // more than the ration
+	for _, n := range followers {
+		n.SetFault("node.cannot-lead", true)
+		awaitLeading(t, n, false)
+	}
+	testcluster.Eventually(t, "updates to be refused", func() error {
+		for _, n := range followers {
+			leaveFree(t, n, 36<<20) // of a reserve of 40 MB, and again if the node has freed some
+		}
+		if err := conn.Try(touch); testcluster.Code(err) != pgerr.DiskFull {
+			return fmt.Errorf("one ended with %v", err)
+		}
+		return nil
+	})
+	awaitCode(t, conn, "", "DELETE FROM wide")
+	if left := conn.Int("SELECT count(*) FROM wide"); left != 0 {
+		t.Fatalf("%d rows are left", left)
+	}
+}
