@@ -109,8 +109,8 @@ func TestEachKindOfLockHoldsOrFailsItsTransaction(t *testing.T) {
 }
 
 // startWithGateway starts one shard. If there are over three nodes, the gateway has no replica.
-func startWithGateway(t *testing.T, nodes int) (*testcluster.Cluster, *testcluster.Node, *testcluster.Conn) {
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: 1, Flags: []string{"--lease", "10s", "--retention", "10m"}})
+func startWithGateway(t *testing.T, nodes int, faults ...string) (*testcluster.Cluster, *testcluster.Node, *testcluster.Conn) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: 1, Flags: []string{"--lease", "10s", "--retention", "10m"}, Faults: faults})
 	gateway := cluster.Node(int(cluster.Nodes[0].Connect().Int("select id from ledgerline.nodes order by replicas limit 1")))
 	return cluster, gateway, gateway.Connect()
 }

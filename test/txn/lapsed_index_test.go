@@ -38,7 +38,11 @@ func TestABlockDoesNotMissAnIndexThatCameAndWentInALapse(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, gateway, _ := startWithGateway(t, 4)
+			var faults []string
+			if name == "locks kept" { // also through a stall of the leader or the gateway
+				faults = []string{"replica.long-election-timeout", "shard.keep-locks"}
+			}
+			cluster, gateway, _ := startWithGateway(t, 4, faults...)
 			conn := cluster.Node(int(gateway.ID)%4 + 1).Connect()
 			in := func(sql string, i int) string { return strings.ReplaceAll(sql, "@", fmt.Sprint("t", i)) }
 			holders := make([]*testcluster.Conn, len(cases))
