@@ -285,6 +285,7 @@ func TestTheLossOfTheLastManifestIsNoticed(t *testing.T) {
 	remove("000001.manifest.json")
 	refused(t, "000001.manifest.json is missing")(backup.Verify(t.Context(), chain.Dir))
 	refused(t, "000001.manifest.json is missing")(backup.Restore(t.Context(), chain))
+	refused(t, fmt.Sprint("--at ", first.Snapshot))(backup.Verify(t.Context(), chain.Dir))
 
 	conn.Do("CREATE TABLE needs_a_full_backup AS SELECT 1")
 	must(backup.Backup(t.Context(), chain))
