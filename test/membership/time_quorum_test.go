@@ -3,9 +3,10 @@ package membership
 import (
 	"errors"
 	"fmt"
-	"net"
+	"slices"
 	"testing"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
@@ -53,20 +54,17 @@ func TestKnownBugTheTimeQuorumTakesInASecondNodeLate(t *testing.T) {
 		}
 		return nil
 	})
-	second := c.Add(founder)
-	second.Start()
-	testcluster.Eventually(t, "the second node to listen", func() error {
-		conn, err := net.Dial("tcp", second.Address())
-		if err != nil {
-			return err
-		}
-		return conn.Close()
-	})
-	second.SetFault(late, true)
+	addLate := func() *testcluster.Node { // from its start, as it may become the timekeeper at once
+		n := c.Add(founder)
+		n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=" + late}, n.Argv)
+		n.Start()
+		return n
+	}
+	second := addLate()
 	founder.Argv = append(founder.Argv, "--join", second.Address())
 	founder.Restart()
 	second.AwaitReady()
-	add(c, founder).SetFault(late, true)
+	addLate().AwaitReady()
 	for _, n := range c.Nodes {
 		testcluster.Eventually(t, "three voters", func() error { return knowsVoters(n, c.Nodes...) })
 	}
