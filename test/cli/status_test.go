@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"ledgerline/internal/cluster/control/controltest"
 	"ledgerline/internal/tools/admin"
+	"ledgerline/internal/tools/scrape"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -207,7 +209,13 @@ func TestStatusNamesAnExpiredCertificate(t *testing.T) {
 	n.Argv[slices.Index(n.Argv, "--certs")+1] = dir
 	n.Restart()
 	testcluster.Eventually(t, "a certificate that the node takes before it expires", func() error {
-		if expiry := n.Metric("ledgerline_certificate_expiry_timestamp_seconds"); time.Until(time.Unix(int64(expiry), 0)) < time.Minute {
+		metrics, err := scrape.Metrics(t.Context(), n.DSN)
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			return nil // it has taken one, and that has expired since
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		if expiry := metrics["ledgerline_certificate_expiry_timestamp_seconds"]; time.Until(time.Unix(int64(expiry), 0)) < time.Minute {
 			return nil
 		}
 		renew("5s")
