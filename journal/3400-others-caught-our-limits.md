@@ -15,6 +15,6 @@ A bare `RAISE` used to forget where its error had come from. An outer handler th
 
 **The cost.** Where PostgreSQL would have met its own limit or a deadlock too, the statement fails with that error, though `OTHERS` would have caught it there.
 
-**Not covered.** `OTHERS` still catches the 55000 of an invalid unique index, and the few refusals during an upgrade that have 55000 or 42501. `TestKnownBugOthersCatchesTheRefusalOfAnInvalidIndex` shows the first. We found the others by reading, and did not run them.
+**Not covered** were the refusals of an invalid index and of an upgrade: see [3530](3530-others-caught-an-upgrades-refusal.md).
 
 **The test** is `TestOthersCatchesOnlyWhatPostgresWouldRaise`.

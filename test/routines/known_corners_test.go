@@ -27,9 +27,8 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
 		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
 		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
-		{"SELECT try($$convert_from('a', 'foo')$$)", "caught"},
-		{"SELECT try('chr(0)')", "caught"},
-		{"SELECT try($$date 'J2451187'$$)", "ok"},
+		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
+		{"SELECT try($$date 'y1999m01d08'$$)", "ok"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {

@@ -51,13 +51,25 @@ func isOurLimit(err error) bool {
 	if errors.Is(err, ErrRaised) {
 		return false
 	}
-	switch failure := pgerr.From(err); failure.Code[:2] + "000" {
-	case pgerr.InsufficientResources, pgerr.ProgramLimitExceeded:
-		return true
+	failure := pgerr.From(err)
+	says := func(words string) bool { return strings.Contains(failure.Message, words) }
+	switch class := failure.Code[:2] + "000"; {
+	case class == pgerr.InsufficientResources, class == pgerr.ProgramLimitExceeded:
+		return !slices.ContainsFunc(sharedLimits, says)
+	case failure.Code == pgerr.NotInPrerequisiteState, failure.Code == pgerr.InsufficientPrivilege:
+		return slices.ContainsFunc(ownRefusals, says)
 	default: // locks are taken in another order here, and schema changes hold objects in other ways
 		return failure.IsUnsupported() || failure.Code == pgerr.DeadlockDetected || failure.Code == pgerr.ObjectInUse
 	}
 }
+
+// These errors are the exceptions to their codes. They are known by their words, since nothing else comes with one from another node.
+var (
+	// sharedLimits are bad input to PostgreSQL too.
+	sharedLimits = []string{"requested character not valid for encoding", "word is too long"}
+	// ownRefusals are for states that only a cluster can be in.
+	ownRefusals = []string{"every node has been upgraded", "cannot judge this row", "while the nodes differ", "was committing at that moment"}
+)
 
 // A placedError is an error with its context. Callers that know the original by its identity still find it.
 type placedError struct {

@@ -51,6 +51,9 @@ func parseArray(elem Type, text string, zone *time.Location) (Datum, error) {
 		return NewArray(nil), nil
 	}
 	if strings.HasPrefix(rest, "{") {
+		if !closesAtEnd(rest) {
+			return malformed()
+		}
 		return Null, ErrManyDimensions
 	}
 	elements := arrayReader{limit: MaxDecodedBytes(len(text))}
@@ -75,6 +78,26 @@ func parseArray(elem Type, text string, zone *time.Location) (Datum, error) {
 		return malformed()
 	}
 	return TakeArray(elements.encoded, elements.count), nil
+}
+
+// closesAtEnd reports whether the brace that has come before some text is closed by its last byte.
+func closesAtEnd(text string) bool {
+	depth, quoted := 1, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == '{' && !quoted:
+			depth++
+		case c == '}' && !quoted:
+			if depth--; depth == 0 {
+				return i == len(text)-1
+			}
+		}
+	}
+	return false
 }
 
 // cutElement splits off an array's next element and undoes its quoting. An

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -109,9 +110,19 @@ func unknownEncoding(name string) error {
 	return pgerr.New(pgerr.InvalidParameterValue, `unrecognized encoding: "%s"`, name)
 }
 
+// PostgreSQL knows these encodings, and ignores all but the letters and digits of a name.
+var (
+	postgresEncoding = regexp.MustCompile(`^(abc|alt|big5|euc(cn|jis2004|jp|kr|tw)|gb18030|gbk|iso8859([1-9]|1[03-6])|johab|koi8[ru]?|latin([1-9]|10)|` +
+		`mskanji|muleinternal|shiftjis(2004)?|sjis|sqlascii|tcvn(5712)?|uhc|unicode|utf8|vscii|win|win(dows)?(125[0-8]|866|874|932|936|949|950))$`)
+	notInEncodingName = regexp.MustCompile(`[^a-z0-9]`)
+)
+
 // recode only checks the bytes, since UTF-8 is the one encoding here.
 func recode(_ *Env, a Args) (datum.Datum, error) {
 	if name := a.At(1).Text(); !strings.EqualFold(strings.ReplaceAll(name, "-", ""), "UTF8") {
+		if !postgresEncoding.MatchString(notInEncodingName.ReplaceAllString(strings.ToLower(name), "")) {
+			return datum.Null, pgerr.New(pgerr.InvalidParameterValue, "invalid encoding name %q", name)
+		}
 		return datum.Null, pgerr.Unsupported("the encoding %s", name)
 	}
 	return datum.ParseText(datum.Text.Type(), a.At(0).Text(), nil)

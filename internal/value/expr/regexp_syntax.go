@@ -33,6 +33,8 @@ var (
 	classEscapes     = map[byte]string{'d': `\d`, 'D': `\D`, 'w': `\w`, 'W': `\W`, 's': whiteSpace, 'S': `[:^space:]`}
 	placeEscapes     = map[byte]string{'A': `\A`, 'Z': `\z`, 'y': `\b`, 'Y': `\B`, 'm': wordStart, 'M': wordEnd}
 
+	lookaroundOrComment = regexp.MustCompile(`^\(\?(?:<?[=!]|#)`)
+
 	errRegexpEscape = invalidRegexp(`invalid escape \ sequence`)
 )
 
@@ -48,6 +50,8 @@ func unsupportedInRegexp(what string) error {
 func translateRegexp(pattern, flags string, former bool) (string, error) {
 	if literal, ok := strings.CutPrefix(pattern, "***="); ok && !former {
 		pattern = regexp.QuoteMeta(literal)
+	} else if strings.HasPrefix(pattern, "***:") {
+		return "", unsupportedInRegexp("the prefix ***:")
 	} else if m := embeddedOptions.FindStringSubmatch(pattern); m != nil {
 		pattern, flags = pattern[len(m[0]):], flags+m[1]
 	}
@@ -77,7 +81,10 @@ func translateRegexp(pattern, flags string, former bool) (string, error) {
 			part = regexpBound.FindString(rest)
 			part, length = leadingZeros.ReplaceAllString(part, "$1$2"), len(part)
 		case strings.HasPrefix(rest, "(?") && !strings.HasPrefix(rest, "(?:"):
-			err = unsupportedInRegexp("lookaround, a comment, or any (? but (?:")
+			err = invalidRegexp("quantifier operand invalid")
+			if lookaroundOrComment.MatchString(rest) {
+				err = unsupportedInRegexp("lookaround, a comment, or any (? but (?:")
+			}
 		}
 		if err != nil {
 			return "", err

@@ -259,8 +259,15 @@ func (m *moment) readWord(s *scanner) error {
 		return m.setDate(date + days)
 	}
 	switch word {
-	case "t", "ad", "at", "on":
+	case "t", "ad", "at", "on", "tues", "weds", "thur", "thurs":
 		return nil
+	case "sept":
+		word = "sep"
+	case "j", "jd", "julian":
+		s.skip(spaces)
+		if digits := s.take(isDigit); digits != "" && !m.hasDate && m.fields() == 0 {
+			return m.setFiniteDate(firstDate + number(digits))
+		}
 	case "bc":
 		m.beforeEra = true
 		return nil
@@ -311,8 +318,10 @@ func (m *moment) setZone(name string) (err error) {
 
 // resolveDate decides which number is which: a long first one is the year.
 func (m *moment) resolveDate() error {
-	n := m.numbers
-	if m.fields() != len(n) {
+	n, laterDays := m.numbers, int64(0)
+	if day := number(n[1]); m.count == 2 && m.monthName == 0 && len(n[0]) > 2 && len(n[1]) == 3 && day >= 1 && day <= 366 { // of the year
+		n[1], n[2], laterDays = "1", "1", day-1
+	} else if m.fields() != len(n) {
 		if first := number(n[0]); m.monthName == 0 && len(n[0]) <= 2 && (first < 1 || first > 12) {
 			return errField // it is no month
 		}
@@ -337,7 +346,14 @@ func (m *moment) resolveDate() error {
 		year = 1 - year
 	}
 	date, exists := MakeDate(int(year), int(month), int(day))
-	if !exists || date >= endDate || date < firstDate {
+	if !exists {
+		return errField
+	}
+	return m.setFiniteDate(date + laterDays)
+}
+
+func (m *moment) setFiniteDate(date int64) error {
+	if date >= endDate || date < firstDate {
 		return errField
 	}
 	return m.setDate(date)

@@ -1,31 +1,31 @@
 package format
 
 import (
-	"errors"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
 // By the corrected values 'é1' is no number, so the index stays invalid.
-func TestKnownBugOthersCatchesTheRefusalOfAnInvalidIndex(t *testing.T) {
+func TestOthersCatchesNoRefusalOfAnUpgradeOrAnInvalidIndex(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t VALUES (1, 'é1'), (2, '-2')")
 	conn.Do(`CREATE UNIQUE INDEX by_number ON t ((regexp_replace(s, '\W', '', 'g')::int))`)
-	upgradeAndHold(t, c, "change.revising", func() {})()
+	guarded := func(statement, condition string) string {
+		return "DO $$BEGIN " + statement + "; EXCEPTION WHEN " + condition + " THEN NULL; END$$"
+	}
+	upgradeAndHold(t, c, "change.revising", func() {
+		mixed := c.Node(1).Connect()
+		mixed.Fails(pgerr.NotInPrerequisiteState, guarded("PERFORM B'1' & B'1'", "OTHERS"))
+		mixed.Do(guarded("PERFORM B'1' & B'1'", "object_not_in_prerequisite_state"))
+	})()
 	conn = c.Node(1).Connect()
 	await(t, conn, invalidIndexes, "by_number")
 	await(t, conn, followsUnicode, "t")
 
 	const update = "UPDATE t SET s = '+2' WHERE id = 2"
-	conn.Fails(pgerr.NotInPrerequisiteState, update)
-	var bug error
-	if _, err := conn.TryRows("DO $$BEGIN " + update + "; EXCEPTION WHEN OTHERS THEN NULL; END$$"); err == nil {
-		bug = errors.New("the handler has skipped a write that PostgreSQL would make")
-	}
-	knownbug.Expect(t, bug)
+	conn.Fails(pgerr.NotInPrerequisiteState, guarded(update, "OTHERS"))
 }

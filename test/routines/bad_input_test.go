@@ -1,0 +1,36 @@
+package routines
+
+import (
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do(`CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
+		$$BEGIN EXECUTE 'SELECT ' || value INTO value; RETURN value; EXCEPTION WHEN OTHERS THEN RETURN sqlstate; END$$`)
+	try := func(value string) string { return "SELECT try($$" + value + "$$)" }
+	for value, postgres := range map[string]string{
+		"chr(0)":                      "54000",
+		"chr(99999999)":               "54000",
+		"repeat('a', 3000)::tsvector": "54000",
+		"repeat('a', 3000)::tsquery":  "54000",
+		"'{{1}'::int[]":               "22P02",
+		"'{{1}}}'::int[]":             "22P02",
+		"'a' ~ '(?<x>a)'":             "2201B",
+		"convert_from('a', 'foo')":    "22023",
+		"date 'J2451187'":             "1999-01-08",
+		"date 'J9999999999'":          "22008",
+		"date 'J'":                    "22007",
+		"date '1999.032'":             "1999-02-01",
+		"date 'Weds Sept 8 1999'":     "1999-09-08",
+	} {
+		gives(t, conn, try(value), postgres)
+	}
+	for _, valid := range []string{`'{{"}"},{a\}}}'::text[]`, "'a' ~ '(?<!b)a'", "'a' ~ '***:a'", "convert_from('a', 'ISO_8859-5')"} {
+		conn.Fails(pgerr.FeatureNotSupported, try(valid))
+	}
+}
