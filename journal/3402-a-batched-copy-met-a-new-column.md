@@ -9,6 +9,6 @@ Subject: Bugs that independent checks found.
 
 **The fix.** The `COPY` then takes the columns of its earlier batches as its list. Drops, swaps and conversions end it as before. The first attempt had no effect, since the portal read its original text again under the new schema.
 
-**Not covered.** A column that is added before any batch has committed can still end it, with nothing written (`TestKnownBugANewColumnEndsABatchedCopyBeforeItsFirstBatch`).
+**Not covered** was a column that is added before any batch has committed: see [3533](3533-a-new-column-ended-a-first-batch.md).
 
 **The test** is `TestABatchedCopyWithoutAListGoesOnAfterANewColumn`.

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -103,7 +104,8 @@ type copyLoader struct {
 	autocommit bool  // each batch commits by itself, and is retried after a conflict
 
 	format        *plan.Copy // in whose types the client sends its rows. A later plan may have wider ones.
-	committed     *plan.Plan // of the last batch; nil during the first
+	invited       *plan.Plan // under which the client was asked for them
+	committed     *plan.Plan // of the last batch; during the first, nil unless nameColumns has gone by invited
 	reader        CopyReader // nil until the first row is wanted
 	ended         bool       // the reader has returned io.EOF
 	read          int64      // rows of this batch that came from the reader
@@ -157,22 +159,26 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	}
 }
 
-// nameColumns gives a COPY that has no list of columns that of its earlier batches, and reports whether it can go on so.
-// A column that has been added since then gets its default, as in their rows.
+// nameColumns gives a COPY that has no list of columns that of the rows which the client is sending, and reports whether it can go on so.
+// A column that has been added since then gets its default, as in the rows of earlier batches.
 func (l *copyLoader) nameColumns(ctx context.Context) bool {
-	was := l.portal.target.query.tree.GetCopyStmt()
-	if l.committed == nil || len(was.Attlist) > 0 {
+	was, earlier := l.portal.target.query.tree.GetCopyStmt(), cmp.Or(l.committed, l.invited)
+	if earlier == nil || len(was.Attlist) > 0 {
 		return false
 	}
 	named := &pg.CopyStmt{Relation: was.Relation, IsFrom: true, Options: was.Options, WhereClause: was.WhereClause}
-	for _, column := range l.committed.Copy.Columns {
+	for _, column := range earlier.Copy.Columns {
 		named.Attlist = append(named.Attlist, pg.MakeStrNode(column.Name))
 	}
 	statement, err := l.session.describe(ctx, &query{tree: &pg.Node{Node: &pg.Node_CopyStmt{CopyStmt: named}}})
-	if err != nil || !copyGoesOn(l.committed.Copy, statement.plan.Copy) {
+	if err != nil || !copyGoesOn(earlier.Copy, statement.plan.Copy) {
 		return false
 	}
+	if l.committed == nil && earlier.Uses[0].Table.Primary().ID != statement.plan.Uses[0].Table.Primary().ID {
+		return false // the conversion of an empty table leaves no other trace
+	}
 	l.portal.target, l.portal.source = statement, source{} // which would bring back the old text
+	l.committed = earlier                                  // the COPY counts as older than the change, so mayHaveBeenConverted must judge that
 	return true
 }
 
@@ -219,7 +225,7 @@ func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, e
 		return false, nil
 	}
 	if l.reader == nil {
-		l.portal.sent = true
+		l.portal.sent, l.invited = true, l.portal.target.plan.Plan
 		if l.format.Format != plan.CopyBinary {
 			l.format = l.portal.target.plan.Copy
 		}

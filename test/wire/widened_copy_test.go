@@ -3,8 +3,6 @@ package wire
 import (
 	"fmt"
 	"testing"
-
-	"ledgerline/internal/tools/knownbug"
 )
 
 func TestABatchedCopyWithoutAListGoesOnAfterANewColumn(t *testing.T) {
@@ -27,16 +25,21 @@ func TestABatchedCopyWithoutAListGoesOnAfterANewColumn(t *testing.T) {
 	}
 }
 
-func TestKnownBugANewColumnEndsABatchedCopyBeforeItsFirstBatch(t *testing.T) {
+func TestACopyWithoutAListGoesOnAfterANewColumnInItsFirstBatch(t *testing.T) {
 	node := startNode(t)
-	check, c := node.Connect(), connect(t, node)
-	check.Do("CREATE TABLE t (k int PRIMARY KEY, price int)")
-	c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = 2"), query("COPY t FROM STDIN"))
-	check.Do("ALTER TABLE t ADD fee int; ALTER TABLE t ALTER fee SET DEFAULT 1") // which makes the batch run again
-	c.send(copyRows("1\t7\n2\t7\n3\t7\n")...)
-	var bug error
-	if got := c.receive(); got != "COPY_3" {
-		bug = fmt.Errorf("the COPY has ended with %s", got)
+	check := node.Connect()
+	for _, change := range []struct{ batch, migration, outcome, sum string }{
+		{"2", "ALTER fee SET DEFAULT 1", "COPY_3", "21"},
+		{"0", "ALTER fee SET DEFAULT 1", "COPY_3", "21"},
+		{"2", "ALTER price TYPE int USING price * 100", "ERROR(0A000)", "0"},
+		{"2", "ALTER fee SET DEFAULT 1; ALTER TABLE t RENAME price TO cost; ALTER TABLE t ADD price int", "ERROR(40001)", "0"},
+	} {
+		c := connect(t, node)
+		check.Do("DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, price int)")
+		c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = "+change.batch), query("COPY t FROM STDIN"))
+		t.Log(change.migration)
+		check.Do("ALTER TABLE t ADD fee int; ALTER TABLE t " + change.migration) // which makes the batch run again
+		c.exchange(change.outcome+" Ready(I)", copyRows("1\t7\n2\t7\n3\t7\n")...)
+		c.exchange(fmt.Sprintf("RowDescription Row[%q] SELECT_1 Ready(I)", change.sum), query("SELECT coalesce(sum(price), 0) FROM t"))
 	}
-	knownbug.Expect(t, bug)
 }
