@@ -9,6 +9,6 @@ Subject: Bugs that independent checks found.
 
 **The fix.** It has the view of the firing statement. A volatile function in it still takes its own.
 
-**Not changed.** Under a foreign key's action it still takes a fresh view. That of the statement would lack the parent's change, which PostgreSQL shows. The fresh one also has the action's earlier rows, which PostgreSQL does not show.
+**Not changed.** Under a foreign key's action it still takes a fresh view. That of the statement would lack the parent's change, which PostgreSQL shows. The fresh one also has the action's earlier rows, which PostgreSQL does not show. [3532](3532-a-condition-saw-its-own-action.md) hides those.
 
 **The test** is `TestATriggersConditionSeesWhatItsStatementDoes`.

@@ -333,6 +333,9 @@ func (v *view) statements(txn *table.Txn) func(context.Context) (*table.Statemen
 			if err != nil {
 				return nil, err
 			}
+			if v.writes > 0 {
+				first.HideWritesFrom(v.writes)
+			}
 			v.statement, v.release = first, first.KeepSnapshot()
 		}
 		return v.statement.Sibling(ctx)

@@ -47,6 +47,7 @@ type callStack struct {
 // A view is what a routine that is not volatile sees of the tables: just what its caller does.
 type view struct {
 	statement *table.Statement // nil until it is needed, if the caller is no statement
+	writes    int              // if not 0, that new statement sees only so many of the transaction's
 	release   func()
 }
 

@@ -83,9 +83,14 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 		return false, err
 	}
 	defer restore()
-	if s := f.session; s.block.statement != nil && !c.IsAction { // the condition is a part of the statement, and sees what that does
+	if s := f.session; s.block.statement != nil { // the condition is a part of the statement, and sees what that does
+		seen := &view{statement: s.block.statement}
+		if c.IsAction { // which is a statement of its own, after the parent's change
+			seen = &view{writes: c.ActionStart, release: func() {}}
+			defer func() { seen.release() }()
+		}
 		defer func(outer *view) { s.calls.view = outer }(s.calls.view)
-		s.calls.view = &view{statement: s.block.statement}
+		s.calls.view = seen
 	}
 	return plpgsql.Holds(routineHost{f.session}, trigger.When, rowArguments(c))
 }

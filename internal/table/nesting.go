@@ -48,6 +48,8 @@ type Change struct {
 	Old, New  []datum.Datum
 	IsAction  bool // of a foreign key
 	IsPartial bool // see Statement.IsPartial
+
+	ActionStart int // how many writes came before the action: see Statement.HideWritesFrom
 }
 
 // IsPartial reports whether a locked row has been written since the snapshot, with columns that are newer than the statement.
@@ -93,6 +95,9 @@ func (s *Statement) Sibling(ctx context.Context) (*Statement, error) {
 	sibling.snapshot, sibling.start, sibling.overtaken, sibling.seesAs = s.snapshot, s.start, true, s
 	return sibling, nil
 }
+
+// HideWritesFrom has a statement that has yet to read see only the writes before a position. It must not write.
+func (s *Statement) HideWritesFrom(position int) { s.start = min(s.start, position) }
 
 // Interrupt comes before other statements run in the middle of s, and resume after them.
 func (s *Statement) Interrupt() (resume func()) {
@@ -209,7 +214,9 @@ func (s *Statement) wrote(position int) (bool, error) {
 func (s *Statement) beginAction(fk *foreignKey, removals []removal) error {
 	for i := 0; i < len(removals) && s.Fires(fk.child.Table); i++ {
 		if changesChildren(fk.actionFor(removals[i])) {
-			if err := s.Triggers().BeforeStatement(fk.changeFor(&removals[i])); err != nil {
+			change := fk.changeFor(&removals[i])
+			change.ActionStart = s.txn.buffer.Len()
+			if err := s.Triggers().BeforeStatement(change); err != nil {
 				return err
 			}
 		}

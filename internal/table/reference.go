@@ -340,6 +340,7 @@ type removal struct {
 	encoded   []byte
 	old, next keyValue // next is what the row has in its place, or nil if the row is deleted
 	position  int      // of the write
+	actedAt   int      // how many writes came before the action on its first child, or 0 until then
 }
 
 func (fk *foreignKey) actionFor(r removal) catalog.Action {
@@ -374,7 +375,7 @@ func (fk *foreignKey) removalBetween(before, after []byte, position int) (r remo
 	if err := cmp.Or(errOld, errNext); err != nil {
 		return r, err
 	}
-	return removal{fk.changedKey(old, next), old, next, position}, nil
+	return removal{encoded: fk.changedKey(old, next), old: old, next: next, position: position}, nil
 }
 
 // touchesForeignKey reports whether an update could change what a row refers to, or delete a row that is referred to.

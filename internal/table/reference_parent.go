@@ -425,7 +425,8 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 	}
 	action, child, env := fk.actionFor(*r), fk.child.Table, s.env()
 	change := fk.changeFor(r)
-	change.Old = row.Values
+	r.actedAt = cmp.Or(r.actedAt, s.txn.buffer.Len())
+	change.Old, change.ActionStart = row.Values, r.actedAt
 	if change.Event == catalog.OnDelete {
 		_, err := s.Replace(change, row.Ref, 0)
 		return err
