@@ -92,7 +92,8 @@ func closesAtEnd(text string) bool {
 		case c == '{' && !quoted:
 			depth++
 		case c == '}' && !quoted:
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return i == len(text)-1
 			}
 		}
