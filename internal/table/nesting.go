@@ -201,6 +201,12 @@ func (s *Statement) HasWritten(table *catalog.Table, row Ref) (bool, error) {
 	return s.wrote(b.Last(b.Find(s.txn.db.compile(table)), row.entry.Key))
 }
 
+// RoutineHasWritten reports whether a statement that has interrupted s has replaced a row.
+func (s *Statement) RoutineHasWritten(table *catalog.Table, row Ref) bool {
+	_, err := s.HasWritten(table, row)
+	return errors.Is(err, errTriggered)
+}
+
 // wrote is given the position of the last write to a row that the statement wants to write. If a routine
 // has made that meanwhile, neither version may be dropped in silence.
 func (s *Statement) wrote(position int) (bool, error) {

@@ -22,7 +22,7 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
 			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$`)
 	for _, c := range []struct{ query, postgres string }{
-		{"SELECT bump() FROM t FOR UPDATE", ""},
+		{"SELECT count(*) WHERE EXISTS (SELECT bump() FROM t FOR UPDATE)", "0"},
 		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
 		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
 		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},

@@ -257,8 +257,16 @@ type rowCount struct{ rows, runs int64 }
 // open makes the operator for a node.
 func (x *Execution) open(node plan.Node, want demand) (operator, error) {
 	op, err := x.operatorFor(node, want)
-	if err != nil || x.shared == nil || x.shared.counts == nil {
+	if err != nil {
 		return op, err
+	}
+	return x.counted(node, op), nil
+}
+
+// counted has EXPLAIN ANALYZE count the rows of a node's operator.
+func (x *Execution) counted(node plan.Node, op operator) operator {
+	if x.shared == nil || x.shared.counts == nil {
+		return op
 	}
 	count := x.shared.counts[node]
 	if count == nil {
@@ -272,7 +280,7 @@ func (x *Execution) open(node plan.Node, want demand) (operator, error) {
 			count.rows++
 		}
 		return row, err
-	}), nil
+	})
 }
 
 func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {

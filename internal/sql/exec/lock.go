@@ -27,6 +27,7 @@ type locker struct {
 type lockedRow struct {
 	values []datum.Datum
 	target *table.Row    // of the last target that was locked
+	others []table.Ref   // of the targets before that
 	chosen []datum.Datum // the values at the snapshot, if any has changed since
 }
 
@@ -98,6 +99,9 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		row := &l.batch[i]
 		key := keyOf(func(column int) datum.Datum { return row.values[target.Slots[column]] })
 		name := string(appendKeys(nil, key))
+		if row.target != nil {
+			row.others = append(row.others, row.target.Ref)
+		}
 		row.target, waiting[name], s.request.Ranges = nil, append(waiting[name], row), append(s.request.Ranges, table.Range{Equal: key})
 	}
 	err := s.rows.Open(l.x.Statement, &s.request)

@@ -161,12 +161,7 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Keeps(&x.Env, row) }), s.start(node, nil)
 	}
 	if node.Locks {
-		taken := int64(-1)
-		return operatorFunc(func() ([]datum.Datum, error) {
-			taken++
-			s.rows.LockAtMost(x.lockable(want, taken))
-			return s.next()
-		}), s.start(node, nil)
+		return &lockingScan{scanner: s, want: want}, s.start(node, nil)
 	}
 	if want.top > 0 && node.SortedBy != nil {
 		s.request.Top = x.topOf(node.SortedBy, want.top)
@@ -175,6 +170,25 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 		return s.hedged(node, want), s.start(node, nil)
 	}
 	return s, s.start(node, nil)
+}
+
+// A lockingScan locks no more rows than will be taken from it.
+type lockingScan struct {
+	scanner *scanner
+	want    demand
+	taken   int64
+	last    *table.Row
+}
+
+func (l *lockingScan) next() (_ []datum.Datum, err error) {
+	s := l.scanner
+	s.rows.LockAtMost(s.x.lockable(l.want, l.taken))
+	l.taken++
+	l.last, err = s.nextRow()
+	if l.last == nil || err != nil {
+		return nil, err
+	}
+	return l.last.Values, nil
 }
 
 // topOf returns what lets the shards keep back the rows that a sort would drop, or nil.

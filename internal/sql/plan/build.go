@@ -148,7 +148,20 @@ func (p *planner) project(node *logical.Project, n need) relation {
 		}
 		r := p.build(node.Input, below)
 		r.sorted = r.sorted && ordered
-		return p.compute(r, ids, exprs)
+		r = p.compute(r, ids, exprs)
+		if _, locks := node.Input.(*logical.Lock); locks && slices.ContainsFunc(exprs, p.mayWrite) {
+			if project, ok := r.node.(*Project); ok {
+				project.MayRewrite = true
+			}
+		}
+		return r
+	})
+}
+
+// mayWrite reports whether an expression may call a volatile routine.
+func (p *planner) mayWrite(e *expr.Expr) bool {
+	return p.hasEffects(e) && e.Contains(func(part *expr.Expr) bool {
+		return part.Op == expr.Subquery || part.Op == expr.Call && part.Func.Routine != 0
 	})
 }
 

@@ -115,6 +115,8 @@ type Project struct {
 	Estimate
 	Input Node
 	Exprs []*expr.Expr
+	// MayRewrite says that it is the select list of a FOR UPDATE, and calls a routine that may write the locked row.
+	MayRewrite bool
 }
 
 // Join yields each row of Outer followed by each inner row that matches it. It keeps the order
