@@ -22,6 +22,9 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"'{{1}}}'::int[]":             "22P02",
 		"'a' ~ '(?<x>a)'":             "2201B",
 		"convert_from('a', 'foo')":    "22023",
+		"nowhere(1)":                  "42883",
+		"1 = 'a'::text":               "42883",
+		"1 FROM nowhere":              "42P01",
 		"date 'J2451187'":             "1999-01-08",
 		"date 'J9999999999'":          "22008",
 		"date 'J'":                    "22007",
@@ -32,5 +35,15 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	}
 	for _, valid := range []string{`'{{"}"},{a\}}}'::text[]`, "'a' ~ '(?<!b)a'", "'a' ~ '***:a'", "convert_from('a', 'ISO_8859-5')"} {
 		conn.Fails(pgerr.FeatureNotSupported, try(valid))
+	}
+	for valid, code := range map[string]pgerr.Code{
+		"to_timestamp('2024', 'YYYY')": pgerr.UndefinedFunction,
+		"row_to_json(ROW(1), true)":    pgerr.UndefinedFunction,
+		"inet '10.0.0.1' + 1":          pgerr.UndefinedFunction,
+		"unnest('a'::tsvector)":        pgerr.UndefinedFunction,
+		"to_tsvector('german', 'a')":   pgerr.UndefinedObject,
+		"1 FROM pg_stat_database":      pgerr.UndefinedTable,
+	} {
+		conn.Fails(code, try(valid))
 	}
 }

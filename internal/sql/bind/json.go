@@ -48,7 +48,7 @@ func (s clauseBinder) recordAsJSON(function string, n *pg.Node) (*expr.Expr, err
 	case err == nil && s.FieldsOf(e) != nil:
 		return s.objectOf(e)
 	case err == nil && function == "row_to_json":
-		return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row")
+		return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row").WithDetail(MayLackForm)
 	default:
 		return e, err
 	}

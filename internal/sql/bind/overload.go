@@ -164,7 +164,11 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	}
 	best := resolve(overloads, types)
 	if len(best) != 1 {
-		return nil, unresolved(name, types, len(best) > 1)
+		err := unresolved(name, types, len(best) > 1)
+		if len(best) == 0 && len(overloads) > 0 {
+			err = pgerr.From(err).WithDetail(MayLackForm)
+		}
+		return nil, err
 	}
 	if !slices.Contains(takesRecords, name) || slices.ContainsFunc(types, func(t datum.Type) bool { return t.Array && name == "||" }) {
 		if err := b.RefuseRecords(name, args...); err != nil {
@@ -194,6 +198,9 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	e.Type, err = b.typeWithBounds(e, types)
 	return e, cmp.Or(err, b.checkVersion(e.Type, f))
 }
+
+// MayLackForm is the detail of the error for a call of a built-in function or operator that fits none of its overloads.
+const MayLackForm = "PostgreSQL may have this form of it, which is not supported."
 
 // unresolved returns the error for a call that fits no overload, or several.
 func unresolved(name string, args []datum.Type, ambiguous bool) error {

@@ -58,6 +58,10 @@ func isOurLimit(err error) bool {
 		return !slices.ContainsFunc(sharedLimits, says)
 	case failure.Code == pgerr.NotInPrerequisiteState, failure.Code == pgerr.InsufficientPrivilege:
 		return slices.ContainsFunc(ownRefusals, says)
+	case failure.Code == pgerr.UndefinedFunction:
+		return failure.Detail == bind.MayLackForm
+	case failure.Code == pgerr.UndefinedObject, failure.Code == pgerr.UndefinedTable:
+		return slices.ContainsFunc(absentBuiltIns, says)
 	default: // locks are taken in another order here, and schema changes hold objects in other ways
 		return failure.IsUnsupported() || failure.Code == pgerr.DeadlockDetected || failure.Code == pgerr.ObjectInUse
 	}
@@ -67,6 +71,8 @@ func isOurLimit(err error) bool {
 var (
 	// sharedLimits are bad input to PostgreSQL too.
 	sharedLimits = []string{"requested character not valid for encoding", "word is too long"}
+	// absentBuiltIns are the kinds of object of which PostgreSQL comes with more.
+	absentBuiltIns = []string{"text search configuration", `relation "pg_`, `relation "information_schema.`}
 	// ownRefusals are for states that only a cluster can be in.
 	ownRefusals = []string{"every node has been upgraded", "cannot judge this row", "while the nodes differ", "was committing at that moment"}
 )
