@@ -22,14 +22,13 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
 			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$`)
 	for _, c := range []struct{ query, postgres string }{
-		{"SELECT bump() FROM t FOR UPDATE", ""},
+		{"SELECT count(*) WHERE EXISTS (SELECT bump() FROM t FOR UPDATE)", "0"},
 		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
 		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
 		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
 		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
-		{"SELECT try($$convert_from('a', 'foo')$$)", "caught"},
-		{"SELECT try('chr(0)')", "caught"},
-		{"SELECT try($$date 'J2451187'$$)", "ok"},
+		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
+		{"SELECT try($$date 'y1999m01d08'$$)", "ok"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {
