@@ -104,7 +104,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if m.Losses != last.Losses {
 		return nil, false, errLostWrites
 	}
-	if slices.Equal(m.beforeRows(), last.beforeRows()) { // a change may have been made and undone
+	if slices.Equal(m.beforeRows(), last.beforeRows()) && m.hasSequencesOf(last.manifest) { // a change may have been made and undone
 		if err := c.scan(ctx, fmt.Sprintf("SELECT ledgerline.same_columns_since(%d)", m.After), &whole); err != nil {
 			return nil, false, err
 		}
@@ -158,6 +158,21 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 		return nil, false, err
 	}
 	return m, whole, c.holdChanges(ctx, append(links, link{manifest: m}))
+}
+
+// hasSequencesOf reports whether no sequence of an earlier manifest has gone. One that no table follows is not among beforeRows.
+func (m *manifest) hasSequencesOf(earlier *manifest) bool {
+	names := map[string]bool{}
+	for _, d := range m.Definitions {
+		if d.makesSequence() {
+			names[d.Name] = true
+		}
+	}
+	return !slices.ContainsFunc(earlier.Definitions, func(d definition) bool { return d.makesSequence() && !names[d.Name] })
+}
+
+func (d definition) makesSequence() bool {
+	return d.Kind == "sequence" && !d.isCounter() && strings.Contains(d.Statement, "CREATE ")
 }
 
 // historyKnows reports whether the catalog's history has a link's tables as the link has them. A change is
