@@ -177,6 +177,7 @@ func collect[Row any](ctx context.Context, conn *pgx.Conn, query string, args ..
 }
 
 func (r *run) try(ctx context.Context, dsn string) (_ Summary, err error) {
+	defer func() { err = r.withZoneAdvice(err) }()
 	if r.source, err = connect(ctx, r.From); err != nil {
 		return Summary{}, err
 	}

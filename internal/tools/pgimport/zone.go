@@ -1,6 +1,7 @@
 package pgimport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -27,6 +28,14 @@ func (r *run) learnZone(ctx context.Context) error {
 	}
 	r.zone = zone
 	return err
+}
+
+// withZoneAdvice adds to the failure of a check. The source does not keep the zone in which a row has met it.
+func (r *run) withZoneAdvice(err error) error {
+	if codeOf(err) != pgerr.CheckViolation {
+		return err
+	}
+	return fmt.Errorf("%w; if the check depends on the time zone, run this again with PGTZ set to the application's, in place of %s", err, cmp.Or(r.zone, "UTC"))
 }
 
 // connectInZone returns a further connection to the target, which must print no time.
