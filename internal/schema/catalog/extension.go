@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -8,22 +9,41 @@ import (
 )
 
 // Needs reports whether PostgreSQL would need one of the Extensions for the schema's definitions.
-func (s *Schema) Needs(extension string) (needs bool) {
+func (s *Schema) Needs(extension string) bool {
+	return s.DependsOn(extension) || slices.ContainsFunc(s.Routines(), func(t *Table) bool { return s.textNeeds(t.Routine.Body, extension) })
+}
+
+// DependsOn is Needs without the bodies that are strings, into which PostgreSQL does not look when an extension is dropped.
+func (s *Schema) DependsOn(extension string) (needs bool) {
 	for _, t := range s.tables {
 		t.visitExprs(func(e **expr.Expr) {
 			needs = needs || (*e).Contains(func(part *expr.Expr) bool {
-				return part.Op == expr.Call && expr.ExtensionFunctions[part.Func.Name] == extension
+				return part.Op == expr.Call && part.Func.Extension() == extension
 			})
 		})
 		if view := t.Query(); view != nil {
 			needs = needs || slices.ContainsFunc(view.Functions, func(name string) bool { return expr.ExtensionFunctions[name] == extension })
 		}
-		if t.Routine != nil {
-			text := strings.ToLower(s.RoutineDefinition(t, func(*Table, string) string { return "" }))
-			for name, of := range expr.ExtensionFunctions {
-				needs = needs || of == extension && len(s.routines[name]) == 0 && strings.Contains(text, name+"(")
-			}
+		for _, trigger := range t.Triggers {
+			needs = needs || trigger.When != nil && s.textNeeds(trigger.When.Text, extension)
+		}
+		if r := t.Routine; r != nil {
+			needs = needs || r.Bound && s.textNeeds(r.Body, extension) ||
+				slices.ContainsFunc(r.Params, func(p Param) bool { return p.Default != nil && s.textNeeds(p.Default.Text, extension) })
 		}
 	}
 	return needs || s.IndexNeeding(extension) != nil
+}
+
+var calledName = regexp.MustCompile(`\w+\(`)
+
+// textNeeds goes by names, and leaves out those that a routine has.
+func (s *Schema) textNeeds(text, extension string) bool {
+	text = strings.ToLower(text)
+	for name, of := range expr.ExtensionFunctions {
+		if call := name + "("; of == extension && len(s.routines[name]) == 0 && strings.Contains(text, call) && slices.Contains(calledName.FindAllString(text, -1), call) {
+			return true
+		}
+	}
+	return extension == "pg_trgm" && strings.Contains(text, "operator(public.")
 }

@@ -71,11 +71,15 @@ func (s clauseBinder) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, err
 		return nil, err
 	}
 	if _, ok := similarityOperators[symbol]; ok && len(args) == 2 && mayBeText(s.refresh(args[0])) && mayBeText(s.refresh(args[1])) {
+		s.noteTrigramOperator(n)
 		return s.similar(symbol, args)
 	}
 	e, err := s.Apply(symbol, expr.Builtins(symbol), args)
 	if err != nil {
 		return nil, err
+	}
+	if e.Op == expr.Call && e.Func.Name == symbol && e.Func.Extension() != "" {
+		s.noteTrigramOperator(n)
 	}
 	return s.underCollation(e, nodes)
 }

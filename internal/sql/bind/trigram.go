@@ -1,6 +1,8 @@
 package bind
 
 import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -15,8 +17,14 @@ var similarityOperators = map[string]struct {
 	"<<%": {"strict_word_similarity", false}, "%>>": {"strict_word_similarity", true},
 }
 
-// trigramNames are those that a dump qualifies, since PostgreSQL puts pg_trgm into the schema public.
-var trigramNames = anyOf(`((strict_)?word_)?similarity similarity_dist show_trgm (set|show)_limit <{0,2}% %>>? <{1,3}-> <->>>? gi(n|st)_trgm_ops`)
+// trigramNames are the operators and classes that a dump qualifies, since PostgreSQL puts pg_trgm into the schema public.
+var trigramNames = anyOf(`<{0,2}% %>>? <{1,3}-> <->>>? gi(n|st)_trgm_ops`)
+
+func (b *Binder) noteTrigramOperator(n *pg.A_Expr) {
+	if b.OnTrigramOperator != nil {
+		b.OnTrigramOperator(n)
+	}
+}
 
 func mayBeText(e *expr.Expr) bool { return e.Type.IsString() || e.Type.Is(datum.Unknown) }
 

@@ -43,7 +43,7 @@ func (c *Context) dropExtensions(s *pg.DropStmt) error {
 			}
 		} else if index := c.Schema().IndexNeeding(name); index != nil {
 			return pgerr.New(pgerr.DependentObjectsStillExist, "cannot drop extension %s because index %s depends on it", name, index.Name).WithHint("Drop the index first.")
-		} else if c.Schema().Only(c.Schema().Database(c.Options.Path.Database)).Needs(name) {
+		} else if c.Schema().Only(c.Schema().Database(c.Options.Path.Database)).DependsOn(name) {
 			return pgerr.New(pgerr.DependentObjectsStillExist, "cannot drop extension %s because other objects depend on it", name)
 		}
 	}

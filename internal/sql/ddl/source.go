@@ -33,7 +33,15 @@ func (c *Context) noteCalls(binder *bind.Binder, names *catalog.View) (spellOut 
 			names.Routines = append(names.Routines, t.ID)
 		}
 	}
+	trigramOperators := map[*pg.A_Expr]bool{}
+	binder.OnTrigramOperator = func(operator *pg.A_Expr) { trigramOperators[operator] = true }
 	return func(tree *pg.Node) error {
+		syntax.Each(tree, func(operator *pg.A_Expr) {
+			if trigramOperators[operator] {
+				operator.Name = []*pg.Node{pg.MakeStrNode(catalog.PublicName), pg.MakeStrNode(bind.BuiltinName(operator.Name))}
+				names.Functions = append(names.Functions, "similarity") // so that the view needs the extension
+			}
+		})
 		syntax.Each(tree, func(call *pg.FuncCall) {
 			if t := calls[call]; t != nil {
 				call.Funcname = c.qualified(t, t.Routine.Name)

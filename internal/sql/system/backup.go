@@ -313,7 +313,7 @@ func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) erro
 		if err != nil {
 			return err
 		}
-		kind, advice := "view", d.withoutOverloads(view.Query().Routines)
+		kind, advice := "view", d.withoutOverloads(view.Query().Routines, query)
 		if !exact { // then the statement must not run as it is, so the advice is no comment
 			kind, advice = "draft", "Spell out each * without the columns added_N in: "
 		}

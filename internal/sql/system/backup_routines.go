@@ -44,7 +44,7 @@ func (d *definitions) addRoutinesAfter(objects ...*catalog.Table) {
 	d.unbound = slices.DeleteFunc(d.unbound, func(t *catalog.Table) bool {
 		isDue := d.made[t.ID] && !slices.ContainsFunc(t.Routine.BodyUses, isMissing)
 		if isDue {
-			d.add("routine", t.Sibling(t.Routine.Name), "%s%s", d.withoutOverloads(t.RoutineUses()), d.schema.BoundDefinition(t, d.schema.FullNamer))
+			d.add("routine", t.Sibling(t.Routine.Name), "%s%s", d.withoutOverloads(t.RoutineUses(), t.Routine.Body), d.schema.BoundDefinition(t, d.schema.FullNamer))
 		}
 		return isDue
 	})
@@ -78,10 +78,19 @@ func (d *definitions) routinesAmong(uses []catalog.TableID) (routines []*catalog
 
 // withoutOverloads begins a statement so that its calls mean the routines that it uses, and no namesake in any schema.
 // Its casts do that for most calls, but there is none to a polymorphic or variadic parameter.
-func (d *definitions) withoutOverloads(uses []catalog.TableID) string {
-	var marks []string
+// Nor does a stored text tell an extension's function from a routine in public, so the names of those in texts count too.
+func (d *definitions) withoutOverloads(uses []catalog.TableID, texts ...string) string {
+	var names, marks []string
 	for _, t := range d.routinesAmong(uses) {
-		for _, other := range d.schema.Overloads(t.Routine.Name) {
+		names = append(names, t.Routine.Name)
+	}
+	for name := range expr.ExtensionFunctions {
+		if d.hasRivals && slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(text, "public."+name+"(") }) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		for _, other := range d.schema.Overloads(name) {
 			if !slices.Contains(uses, other.ID) {
 				marks = append(marks, d.schema.Mark(other))
 			}
@@ -187,7 +196,7 @@ func (d *definitions) addTriggers(schema *catalog.Schema) {
 			if trigger.Comment != "" {
 				text += fmt.Sprintf(";\nCOMMENT ON TRIGGER %s ON %s IS %s", name, table, expr.QuoteLiteral(trigger.Comment))
 			}
-			d.add("trigger", t.Sibling(trigger.Name), "%s%s", d.withoutOverloads(trigger.Uses()), text)
+			d.add("trigger", t.Sibling(trigger.Name), "%s%s", d.withoutOverloads(trigger.Uses(), text), text)
 		}
 	}
 }

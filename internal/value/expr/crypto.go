@@ -55,17 +55,6 @@ var uuidFunctions = []builtin{
 	{"uuid_ns_x500() uuid v6", fixedUUID(uuid.NameSpaceX500)},
 }
 
-// ExtensionFunctions has, for the name of each of those functions, that of its extension.
-var ExtensionFunctions = func() map[string]string {
-	all := map[string]string{}
-	for extension, table := range map[string][]builtin{"pgcrypto": cryptoFunctions, "uuid-ossp": uuidFunctions} {
-		for name := range index(table).byName {
-			all[name] = extension
-		}
-	}
-	return all
-}()
-
 func fixedUUID(id uuid.UUID) evalFunc { return total0(func() string { return string(id[:]) }) }
 
 func namedUUID(hash func(uuid.UUID, []byte) uuid.UUID) evalFunc {

@@ -37,7 +37,7 @@ func (e *Expr) String() string {
 // A Printer prints expressions as SQL.
 type Printer struct {
 	ColumnName func(slot int) string
-	Extensions string // goes before the names of the ExtensionFunctions
+	Extensions string // goes before the names of an extension's functions and operators
 	Pretty     bool   // leave out the parentheses that PostgreSQL's psql does
 }
 
@@ -181,6 +181,8 @@ func (p Printer) call(e *Expr) string {
 		return fmt.Sprintf("(%s %s (%s))", p.expr(e.Args[0]), strings.Replace(name, "_", " ", 1), p.expr(e.Args[1]))
 	case IsOperator(name) && len(e.Args) == 1:
 		return "(" + name + " " + p.expr(e.Args[0]) + ")"
+	case IsOperator(name) && p.Extensions != "" && e.Func.Extension() != "":
+		return "(" + p.list(e.Args, " OPERATOR("+p.Extensions+name+") ") + ")"
 	case IsOperator(name):
 		return "(" + p.list(e.Args, " "+name+" ") + ")"
 	case name == "nullif" || name == "greatest" || name == "least":
