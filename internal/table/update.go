@@ -63,7 +63,7 @@ func (s *Statement) PushUpdate(ctx context.Context, r *PushedUpdate) (result Upd
 		return result, false, nil
 	}
 	fault.Reach("table.commit")
-	answer, committed, err := t.kv.PushUpdate(ctx, txn.SchemaLease{Version: hold.Schema.Version, End: hold.End}, key, r.pushdown(s.snapshot).Encode())
+	answer, committed, err := t.kv.PushUpdate(ctx, txn.SchemaLease{Version: hold.Schema.Version, End: hold.End}, t.db.leases.End, key, r.pushdown(s.snapshot).Encode())
 	hold.Release()
 	t.session.keepTableLocks(err, hold.End)
 	if _, refused := errors.AsType[*txn.Refusal](err); refused {

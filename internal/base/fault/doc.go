@@ -81,6 +81,7 @@
 //   - store.flush-ingests: Every ingest flushes the memtable, so that a small store has files to corrupt.
 //   - backfill.small-disk, spool.disk-full, backfill.disk-full: A build finds its disk full: in the estimate, while
 //     spilling, or while receiving files.
+//   - lease.late-end: Set from the start: its lease ends a period late, as if cluster time stood still after each renewal.
 //   - lease.never-adopt: It stays alive, but learns of no new schema version.
 //   - catalog.deaf, lease.deaf-tracker, change.deaf-owner, txn.deaf-limits: Its watch on the catalog, on leases, on jobs or on the safe point falls silent.
 //

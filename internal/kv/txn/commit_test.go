@@ -298,7 +298,7 @@ func TestNoWaitCheckNeitherWaitsNorMakesOthersWait(t *testing.T) {
 func TestPushedUpdatesOfAHotRowAllCount(t *testing.T) {
 	c := start(t)
 	k := key(0, "hot")
-	if _, at, err := c.db(1).Begin(ReadCommitted).PushUpdate(c.ctx, forever, k, number(1)); at != 0 || err != nil {
+	if _, at, err := c.db(1).Begin(ReadCommitted).PushUpdate(c.ctx, forever, nil, k, number(1)); at != 0 || err != nil {
 		t.Fatalf("a missing row was updated at %d: %v", at, err)
 	}
 	must(c.commit(1, insert(k, "0")))
@@ -308,7 +308,7 @@ func TestPushedUpdatesOfAHotRowAllCount(t *testing.T) {
 	for w := range base.NodeID(writers) {
 		running.Go(func() {
 			for done := 0; done < each; {
-				sum, _, err := c.db(w%nodes+1).Begin(ReadCommitted).PushUpdate(c.ctx, forever, k, number(1))
+				sum, _, err := c.db(w%nodes+1).Begin(ReadCommitted).PushUpdate(c.ctx, forever, nil, k, number(1))
 				if refusal, ok := err.(*Refusal); ok && refusal.Reason == LockHeld {
 					continue
 				}

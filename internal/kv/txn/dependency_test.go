@@ -259,7 +259,7 @@ func TestAPushedDownUpdateFollowsTheOutcomeOfThePrepareBelowIt(t *testing.T) {
 			done := make(chan error)
 			go func() {
 				var err error
-				sum, at, err = v.begin(3, ReadCommitted).PushUpdate(v.ctx, forever, v.row, number(1))
+				sum, at, err = v.begin(3, ReadCommitted).PushUpdate(v.ctx, forever, nil, v.row, number(1))
 				done <- err
 			}()
 			v.awaitIntents(2)

@@ -57,7 +57,7 @@ func TestOldVersionsAreCollectedOnEveryReplica(t *testing.T) {
 	kept, gone := key(0, "kept"), key(0, "gone")
 	first := must(c.commit(1, insert(kept, "0"), insert(gone, "0")))
 	for range 20 {
-		_, _, err := c.db(1).Begin(ReadCommitted).PushUpdate(c.ctx, forever, kept, number(1))
+		_, _, err := c.db(1).Begin(ReadCommitted).PushUpdate(c.ctx, forever, nil, kept, number(1))
 		check(err)
 	}
 	must(c.commit(1, Write{Key: gone, Op: Delete}, put(key(1, "elsewhere"), "")))

@@ -122,8 +122,20 @@ func (h *Holder) hold(ctx context.Context, catalogOnly bool) (Hold, error) {
 	}
 }
 
-// End returns when the node's lease ends or ended, or 0 if it has had none.
-func (h *Holder) End() base.Timestamp { return h.current.Load().endsAt() }
+// End returns the last time at which the node's writes may commit, or 0 if its lease is overdue or it has had none.
+// That is the end of its lease, less whatever cluster time has lost on the node's own clock since the last renewal.
+func (h *Holder) End() base.Timestamp {
+	g := h.current.Load()
+	end := g.endsAt()
+	left := rawtime.Instant(g.deadline.Load()).Sub(rawtime.Now()) // before the time, so that a stall shortens nothing
+	if left <= 0 {
+		return 0
+	}
+	if now, err := h.clock.Now(); err == nil {
+		return min(end, now.Latest.Add(left))
+	}
+	return end
+}
 
 // Check returns 57P03 if the node has no lease at this moment.
 func (h *Holder) Check() error { return h.check(h.current.Load()) }

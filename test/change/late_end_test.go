@@ -1,0 +1,35 @@
+package change
+
+import (
+	"testing"
+	"time"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// Two commits have their holds when their node is cut off from etcd: one of the general kind, and a pushed update.
+// A period later neither may succeed, although the lease's end has yet to come in cluster time.
+func TestACommitEndsWithTheLeaseByItsNodesClock(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease, Faults: []string{"lease.late-end"}})
+	commit := f.victim.Point("table.commit")
+	commit.Hold()
+	writes := map[string]<-chan error{
+		"insert": f.victim.Connect().Go("INSERT INTO orders VALUES ($1, 0, $1, 'late')", free),
+		"update": f.victim.Connect().Go("UPDATE orders SET note = 'late' WHERE id = 1"),
+	}
+	f.eventually("both to have their holds", func() bool { return commit.Held() == len(writes) })
+	f.victim.SetFault("cut-etcd", true)
+	time.Sleep(shortLease + shortLease/100)
+	commit.Release()
+	for name, written := range writes {
+		if err := <-written; testcluster.Code(err) != pgerr.CannotConnectNow {
+			t.Errorf("the %s gave %v", name, err)
+		}
+	}
+	var rows int
+	testcluster.Eventually(f, "a count", func() error {
+		return f.admin.QueryRow(f.Context(), "SELECT count(*) FROM orders WHERE note = 'late'").Scan(&rows)
+	})
+	f.want("rows written", rows, 0)
+}
