@@ -11,6 +11,6 @@ Subject: Bugs that independent checks found.
 
 **The fix.** A node gives no hold later than a period after it last asked for its lease, by its own clock. As a rule the lease has ended by then anyway. It costs one more reading of the clock for each hold, which we did not measure.
 
-**What is left.** A commit that has its hold is judged by cluster time alone. If it is delayed just then, it can still succeed a little after the period. That is safe, but the simulation would report it.
+**What is left.** A commit that has its hold is judged by cluster time alone. If it is delayed just then, it can still succeed a little after the period. That is safe, but the simulation would report it. [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) mends most of that.
 
 **Test.** `TestALeaseLastsOnlyAPeriodByItsHoldersClock`. The seed takes another course with the new code, so it proves nothing by passing.
