@@ -533,6 +533,7 @@ This page is generated. [README.md](README.md) says how.
 | [3217](3217-nodes-of-unit-tests-shared-a-directory.md) | The nodes of some unit tests shared one scratch directory | current |
 | [3386](3386-three-easings-undone.md) | Three easings undone | current |
 | [3500](3500-a-test-queued-for-a-second-turn.md) | A test queued for a second turn | current |
+| [3570](3570-a-check-of-tests-that-could-fail-by-chance.md) | A check of the latest tests, and three that could fail by chance | current |
 
 ## Benchmarks and runs on separate machines
 
@@ -1184,6 +1185,18 @@ This page is generated. [README.md](README.md) says how.
 | [3502](3502-an-outer-join-skipped-a-users-to-json.md) | An outer join skipped a user's to_json | current |
 | [3503](3503-small-differences-that-are-left.md) | Small differences that are left | current |
 | [3504](3504-full-followers-refused-a-delete.md) | Full followers refused a DELETE | current |
+| [3505](3505-a-backup-was-resumed-from-another-database.md) | A backup was resumed from another database | current |
 | [3510](3510-ddl-stopped-a-chain-of-backups.md) | One DROP COLUMN stopped a chain of backups | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |
+| [3530](3530-others-caught-an-upgrades-refusal.md) | OTHERS caught the refusal of an upgrade or an invalid index | current |
+| [3531](3531-others-missed-bad-input.md) | OTHERS missed plain bad input | current |
+| [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | current |
+| [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
+| [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | current |
+| [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
+| [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
+| [3581](3581-a-restore-repeated-a-dropped-sequence.md) | A restore to a moment repeated a dropped sequence | current |
+| [3582](3582-a-dump-had-bare-trigram-names.md) | A dump had the bare names of pg_trgm | current |
+| [3583](3583-an-import-failed-a-check-of-another-zone.md) | An import failed a check that was met in another zone | current |
+| [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |

@@ -35,3 +35,29 @@ func TestAChainGoesOnAfterDDLHasFailedItsFullBackup(t *testing.T) {
 	restoreWhole(t, chain)
 	expect(t, conn, "SELECT count(*) FROM a", "3")
 }
+
+func TestAnInterruptedBackupOutlastsARunThatCannotResumeIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}})
+	conn, holder, chain := c.Node(1).Connect(), c.Node(1).Connect(), options(c, t.TempDir())
+	chain.Incremental, chain.FullPace = true, true
+	conn.Do("CREATE DATABASE shop")
+	conn.Do("CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+	conn.Do("SET ledgerline.database = shop; CREATE TABLE t (n int); INSERT INTO t VALUES (2); RESET ledgerline.database")
+	run := func(ctx context.Context) error { _, err := backup.Backup(ctx, chain); return err }
+	waits := func() bool {
+		return conn.Int(`SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'COPY %"t" TO%'`) > 0
+	}
+	holder.Do("BEGIN; LOCK TABLE t")
+	if err := interrupted(t, run, waits, func(stop func()) { stop() }); err == nil {
+		t.Fatal("it has finished")
+	}
+	holder.Do("ROLLBACK")
+
+	elsewhere := chain
+	elsewhere.DSNs = []string{c.Node(1).DSNFor("ledgerline", "shop")}
+	refused(t, `connect to database "ledgerline"`)(backup.Backup(t.Context(), elsewhere))
+	conn.Do("DROP TABLE t")
+	refused(t, "and begin again")(backup.Backup(t.Context(), chain))
+	refused(t, "is unfinished")(backup.Verify(t.Context(), chain.Dir))
+}

@@ -23,6 +23,7 @@ import (
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -116,7 +117,7 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, later bool, c
 		err = copied(b.manifest)
 	}
 	if isSpoiled(err) {
-		return nil, b.giveUp(ctx, err)
+		return nil, b.giveUp(ctx, err, earlier == nil)
 	}
 	if err != nil {
 		return nil, err
@@ -146,6 +147,12 @@ func (c *cluster) hasRecordOf(ctx context.Context, m *manifest) (has bool, err e
 
 // resume fails unless the cluster still has the snapshot of an earlier run.
 func (b *backup) resume(ctx context.Context) error {
+	var database string // elsewhere the plan's names would mean other tables
+	if err := b.scan(ctx, "SELECT current_database()", &database); err != nil {
+		return err
+	} else if database != catalog.MainDatabaseName {
+		return fmt.Errorf("a backup is of the whole cluster: connect to database %q", catalog.MainDatabaseName)
+	}
 	if err := b.retain(ctx, b.ResumeFor); err != nil || !b.Marked {
 		return err
 	}
