@@ -23,7 +23,6 @@ import (
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -145,13 +144,16 @@ func (c *cluster) hasRecordOf(ctx context.Context, m *manifest) (has bool, err e
 	return has, err
 }
 
+// mainDatabase is the only one from which the whole cluster can be read.
+const mainDatabase = "ledgerline"
+
 // resume fails unless the cluster still has the snapshot of an earlier run.
 func (b *backup) resume(ctx context.Context) error {
 	var database string // elsewhere the plan's names would mean other tables
 	if err := b.scan(ctx, "SELECT current_database()", &database); err != nil {
 		return err
-	} else if database != catalog.MainDatabaseName {
-		return fmt.Errorf("a backup is of the whole cluster: connect to database %q", catalog.MainDatabaseName)
+	} else if database != mainDatabase {
+		return fmt.Errorf("a backup is of the whole cluster: connect to database %q", mainDatabase)
 	}
 	if err := b.retain(ctx, b.ResumeFor); err != nil || !b.Marked {
 		return err
