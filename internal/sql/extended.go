@@ -189,7 +189,7 @@ func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, se
 	}
 	s.portals.started++
 	p := s.portals.get(name)
-	if statement.period == s.block.period {
+	if statement.period == s.block.period || statement.copiesOutText() {
 		p.source.version, p.source.sent = statement.inferred, append(p.source.sent, sent...)
 	}
 	if name != "" { // the unnamed one usually runs at once, while the connection still holds the memory of its Bind message

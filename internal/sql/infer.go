@@ -13,7 +13,8 @@ import (
 // PostgreSQL locks a statement's tables from its Parse to the end of the transaction, so no column
 // changes its type between the two. Here one can. A statement that was parsed in its own transaction
 // therefore takes its types from the schema that it runs under, and reads its arguments again from
-// what the client sent. One from an earlier transaction keeps its types, as in PostgreSQL.
+// what the client sent. One from an earlier transaction keeps its types, as in PostgreSQL,
+// unless it has none to keep: see copiesOutText.
 
 // A Sent is an argument as the client has sent it.
 type Sent struct {
@@ -30,6 +31,11 @@ type source struct {
 
 // errRetyped is not retried by the node: only the client can send the values again.
 var errRetyped = pgerr.New(pgerr.SerializationFailure, "a column has changed its type since the statement's values were sent")
+
+// copiesOutText reports whether the statement is a COPY TO of text or CSV without parameters. Preparing one tells its client of no type.
+func (s *Statement) copiesOutText() bool {
+	return s.plan != nil && s.plan.Copy != nil && !s.plan.Copy.In && s.plan.Copy.Format != plan.CopyBinary && len(s.Parameters) == 0
+}
 
 // inferAgain gives a portal's statement the types that it would have if it had been parsed under a schema.
 func (s *Session) inferAgain(ctx context.Context, p *Portal, schema *catalog.Schema) error {

@@ -109,6 +109,7 @@ type Binder struct {
 	depth, repeatedNodes int
 	collated             map[*expr.Expr]string   // the values in a query that have a COLLATE
 	records              map[*expr.Expr][]Column // see FieldsOf
+	readers              map[string]recordReader // the last of each name
 	inlining             []uint32                // the routines whose bodies are being bound
 }
 

@@ -71,6 +71,9 @@ func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []
 		return nil, err
 	}
 	width := len(fields)
+	if last := b.readers[name]; last.width == width && last.value.Equal(value) {
+		return expr.NewCall(last.f, record), nil
+	}
 	f := &expr.Func{Name: name, Args: []datum.Type{textType}, Result: value.Type, Volatility: expr.Stable}
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		if err := env.Reserve(len(args.At(0).Text())); err != nil {
@@ -82,7 +85,18 @@ func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []
 		}
 		return value.Eval(env, row)
 	}
+	if b.readers == nil {
+		b.readers = map[string]recordReader{}
+	}
+	b.readers[name] = recordReader{f, width, value}
 	return expr.NewCall(f, record), nil
+}
+
+// A recordReader is a function that overRecord has made. Calls are equal, as GROUP BY needs, only if they share one.
+type recordReader struct {
+	f     *expr.Func
+	width int
+	value *expr.Expr
 }
 
 // castToRow binds a cast to a composite type, or to the rows of a table.
@@ -222,6 +236,24 @@ func (s clauseBinder) recordOr(n *pg.Node) (*expr.Expr, error) {
 	}
 	if len(fields) == 0 {
 		return s.bind(n)
+	}
+	return s.record(fields, isNull), s.Meter.Reserve(len(fields) * nodeBytes)
+}
+
+// withNewColumns is for a stored text that passes n, bound as arg, for a table's row. A subquery, a WITH query or a join keeps
+// the columns that it had, so its row gets NULL for those that the table has gained, as in PostgreSQL.
+func (s clauseBinder) withNewColumns(n *pg.Node, arg *expr.Expr, table catalog.TableID) (*expr.Expr, error) {
+	if n.GetColumnRef() == nil {
+		return arg, nil
+	}
+	fields, isNull, err := s.wholeRow(n.GetColumnRef()).asValue()
+	wanted, _ := RowFields(s.Routines.Schema, table)
+	sameName := func(a Column, b expr.Field) bool { return a.Name == b.Name }
+	if err != nil || len(fields) == 0 || len(fields) >= len(wanted) || !slices.EqualFunc(fields, wanted[:len(fields)], sameName) {
+		return arg, err
+	}
+	for _, field := range wanted[len(fields):] {
+		fields = append(fields, Column{Name: field.Name, Type: field.Type, Merged: expr.NewConst(datum.Null, field.Type)})
 	}
 	return s.record(fields, isNull), s.Meter.Reserve(len(fields) * nodeBytes)
 }

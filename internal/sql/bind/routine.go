@@ -193,6 +193,11 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row == 0 {
 			return nil, nil, err
 		}
+		if of := c.params[place].Type.Row; of != 0 && b.Pins.isStored {
+			if args[i], err = s.withNewColumns(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), args[i], of); err != nil {
+				return nil, nil, err
+			}
+		}
 		if to := best[0].Args[i]; b.OnConversion != nil && c.params[place].Type.Scalar != nil && to != args[i].Type.Base() {
 			b.OnConversion(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), to)
 		}
