@@ -131,18 +131,20 @@ func TestKnownBugASchemaChangeWaitsForASlowCommit(t *testing.T) {
 func TestKnownBugAVolatileDefaultWaitsForALockedRow(t *testing.T) {
 	f := startAlone(t)
 	holder := f.owner.Connect()
-	holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
-	id := f.detach(f.owner, "ALTER TABLE t ADD r float DEFAULT random()")
-	var bug error
-	f.eventually("the job to end or wait", func() bool {
-		if f.admin.Int("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0 {
-			bug = errors.New("the job waits for the row")
-		}
-		return bug != nil || f.job(id, "finished_at") != ""
-	})
-	holder.Do("ROLLBACK")
-	f.awaitEnd(id, "done")
-	knownbug.Expect(t, bug)
+	for _, change := range []string{"ADD r float DEFAULT random()", "DROP CONSTRAINT t_pkey"} { // the second gives each row a hidden key
+		holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
+		id := f.detach(f.owner, "ALTER TABLE t "+change)
+		var bug error
+		f.eventually("the job to end or wait", func() bool {
+			if f.admin.Int("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0 {
+				bug = errors.New("the job waits for the row: " + change)
+			}
+			return bug != nil || f.job(id, "finished_at") != ""
+		})
+		holder.Do("ROLLBACK")
+		f.awaitEnd(id, "done")
+		knownbug.Expect(t, bug)
+	}
 }
 
 func TestADeadlockThroughWaitJobIsFound(t *testing.T) {

@@ -20,7 +20,16 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		CREATE FUNCTION to_json(r t) RETURNS json LANGUAGE sql RETURN json '0';
 		CREATE FUNCTION shown(r twin) RETURNS json LANGUAGE plpgsql AS 'BEGIN RETURN to_json(r); END';
 		CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
-			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$`)
+			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$;
+		CREATE FUNCTION kind(r t) RETURNS text LANGUAGE sql RETURN 'row'; CREATE FUNCTION kind(s text) RETURNS text LANGUAGE sql RETURN 'text';
+		CREATE VIEW setting AS SELECT current_setting('my.x') AS x FROM t;
+		CREATE TABLE grows (a int); INSERT INTO grows VALUES (1);
+		CREATE FUNCTION passed(r grows) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r::text; END';
+		CREATE VIEW passes AS SELECT passed(s) FROM (SELECT * FROM grows) s`)
+	conn.Do("ALTER TABLE grows RENAME a TO b")
+	conn.Do("ALTER TABLE grows ADD c int")
+	conn.Do("SET my.x = 'old'")
+	conn.Do("CREATE TABLE stamps AS SELECT statement_timestamp(); SELECT pg_sleep(0.001); INSERT INTO stamps SELECT statement_timestamp()")
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT count(*) WHERE EXISTS (SELECT bump() FROM t FOR UPDATE)", "0"},
 		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
@@ -29,6 +38,10 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
 		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
 		{"SELECT try($$date 'y1999m01d08'$$)", "ok"},
+		{"SELECT count(DISTINCT statement_timestamp) FROM stamps", "1"},
+		{"SELECT set_config('my.x', 'new', true), x FROM setting", "new|new"},
+		{"SELECT kind(t) FROM t", "row"},
+		{"SELECT * FROM passes", "(1,)"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {
