@@ -17,7 +17,7 @@ The second guess was a stale snapshot on a node that had been paused. But that f
 3. The forgotten snapshot counted as stale, so `unconfirmed` dropped the outcome and ran the query again.
 4. The block was mixed by then, so neither that run nor a later query asked for the locks.
 
-A debugger on the seed's own binary showed it: just before the incident, one session fails in `takeLocks`, and then runs again with that error as its outcome.
+A debugger on the seed's own binary showed it: just before the incident, one session fails in `takeLocks`, with a lock timeout, and then runs its query again.
 It needs no fault. On three nodes, an open writer and a `lock_timeout` show it. One node does not, since it has no time to confirm.
 
 **The fix.** `planConfirmation` has the time confirmed first while a block has had only DDL, whether or not that changed anything. Such a query never runs again, so its error reaches the client.
