@@ -1,6 +1,7 @@
 package change
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,4 +33,23 @@ func TestACommitEndsWithTheLeaseByItsNodesClock(t *testing.T) {
 		return f.admin.QueryRow(f.Context(), "SELECT count(*) FROM orders WHERE note = 'late'").Scan(&rows)
 	})
 	f.want("rows written", rows, 0)
+}
+
+// The others' time runs on, so for them that node's lease ends although etcd takes its renewals.
+func TestANodeWhoseTimeStandsStillLosesItsLease(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	node := f.victim
+	conn := node.Connect()
+	await := func(code pgerr.Code) {
+		testcluster.Eventually(f, fmt.Sprintf("a read to end with code %q", code), func() error {
+			if err := conn.Try("SELECT count(*) FROM pg_class"); testcluster.Code(err) != code || code == "" && err != nil {
+				return fmt.Errorf("it ended with %v", err)
+			}
+			return nil
+		})
+	}
+	node.SetFault("clock.stand-still", true)
+	await(pgerr.CannotConnectNow)
+	node.SetFault("clock.stand-still", false)
+	await("")
 }

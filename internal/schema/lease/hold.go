@@ -33,7 +33,7 @@ type grant struct {
 	schema    *catalog.Schema
 	serial    uint64 // 0, unless the lease is a single commit's (HoldFor)
 	end       atomic.Int64
-	deadline  atomic.Int64 // the rawtime.Instant a period after it was last asked for
+	deadline  atomic.Int64 // the rawtime.Instant a period after it was last asked for at a new time
 	holds     atomic.Int64
 	lastRead  atomic.Int64 // the highest Hold.Now; a clock's `latest` can step back
 	retired   atomic.Bool  // it gives no more holds
