@@ -9,7 +9,7 @@ Subject: Bugs that independent checks found.
 
 **A wrong guess.** We took this for [3381](3381-a-drop-stopped-every-full-node.md), whose fix changed nothing here.
 
-**The fix.** Once half of its reserve is gone, a leader admits only a megabyte of deletions a minute. Small ones thus still work on a disk that another program has filled. Of its followers it knows only whether they are full, so it does the same if only they are. [3504](3504-full-followers-refused-a-delete.md) has changed that.
+**The fix.** Once half of its reserve is gone, a leader admits only a megabyte of deletions a minute. Small ones thus still work on a disk that another program has filled. Of its followers it knows only whether they are full, so it does the same if only they are.
 
 **What a second check found.** Our first form had one megabyte in all, and then refused even one row for good. It also let a leader with room fill its followers.
 It is still no guarantee: the ration adds up over hours, one large statement over many shards is judged by each alone, and a full leader may have more left than its followers.

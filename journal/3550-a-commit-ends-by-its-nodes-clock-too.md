@@ -27,6 +27,6 @@ While cluster time runs, the two ends differ only by the drift. It costs two mor
 - To have no time at all while the quorum is ahead of the node's sample. That would cover both cases, but reads that succeed today would wait or fail until the next timekeeper.
 
 **Test.** `TestACommitEndsWithTheLeaseByItsNodesClock`, whose switch puts the lease's end off by a period. Without the fix, both its insert and its pushed update commit.
-No switch makes cluster time really stand still, so what is left has no test.
+What is left has no test.
 
 `TestALeaseLastsOnlyAPeriodByItsHoldersClock` of 3391 was also run without its fix, and failed: the lease never ran out.

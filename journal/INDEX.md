@@ -1184,8 +1184,9 @@ This page is generated. [README.md](README.md) says how.
 | [3501](3501-a-new-column-broke-a-view-with-a-row-argument.md) | A new column broke a view with a row argument | current |
 | [3502](3502-an-outer-join-skipped-a-users-to-json.md) | An outer join skipped a user's to_json | current |
 | [3503](3503-small-differences-that-are-left.md) | Small differences that are left | current |
-| [3504](3504-full-followers-refused-a-delete.md) | Full followers refused a DELETE | current |
+| [3504](3504-full-followers-refuse-a-delete.md) | Full followers refuse a DELETE | current. Open |
 | [3505](3505-a-backup-was-resumed-from-another-database.md) | A backup was resumed from another database | current |
+| [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
 | [3510](3510-ddl-stopped-a-chain-of-backups.md) | One DROP COLUMN stopped a chain of backups | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |
@@ -1195,8 +1196,15 @@ This page is generated. [README.md](README.md) says how.
 | [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
 | [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | current |
 | [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
+| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
+| [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current. Open |
+| [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
 | [3581](3581-a-restore-repeated-a-dropped-sequence.md) | A restore to a moment repeated a dropped sequence | current |
 | [3582](3582-a-dump-had-bare-trigram-names.md) | A dump had the bare names of pg_trgm | current |
 | [3583](3583-an-import-failed-a-check-of-another-zone.md) | An import failed a check that was met in another zone | current |
 | [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |
+| [3600](3600-a-new-column-broke-a-subquerys-row.md) | A new column broke a view that passes a subquery's row | current |
+| [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
+| [3602](3602-a-field-could-not-be-grouped-by.md) | A field of a function's row could not be grouped by | current |
+| [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |

@@ -14,7 +14,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/storage/raftlog"
 )
 
@@ -417,7 +416,6 @@ func (g *Group) send(raw *raftpb.Message) {
 	case m.kind == raftpb.MsgHeartbeatResp:
 		m.able, m.full, m.load, urgency = g.ableToLead(), g.host.config.Full(), g.host.advertisedLoad(), byTick
 		m.stopping = g.host.stopping.Load()
-		m.low = m.full && g.host.config.Low() && g.host.config.Version() >= wire.V6
 	case m.kind == raftpb.MsgTimeoutNow:
 		m.forLoad = g.leadership.lastTransferForLoad
 	case m.kind == raftpb.MsgApp && m.commit == g.leadership.awaitedIndex:

@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/storage/raftlog"
 )
@@ -103,26 +101,14 @@ func (g *Group) OutOfSpace() bool {
 	return g.leadership.lacksSpace(g.host.ticks.Load())
 }
 
-// LowOnSpace is like OutOfSpace, but counts only the voters that have lost half of their reserve.
-func (g *Group) LowOnSpace() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.role == raft.StateLeader && g.leadership.lacks(g.host.ticks.Load(), g.host.config.Low, func(f followerStatus) bool { return f.low })
-}
-
 // lacksSpace reports whether full disks leave the group without a majority that can write.
 func (l *leadership) lacksSpace(now int64) bool {
-	return l.lacks(now, l.group.host.config.Full, func(f followerStatus) bool { return f.full })
-}
-
-// lacks reports whether the voters that are short of space leave the group without a majority.
-func (l *leadership) lacks(now int64, selfIsShort func() bool, isShort func(followerStatus) bool) bool {
 	g := l.group
 	var full, withSpace int
 	for _, node := range g.applied.voters {
 		switch self, follower := node == g.host.self, l.followers[node]; {
 		case !self && now-max(follower.heard, l.began) > goneTicks:
-		case self && selfIsShort(), isShort(follower):
+		case self && g.host.config.Full(), follower.full:
 			full++
 		default:
 			withSpace++

@@ -85,8 +85,6 @@ type Config struct {
 	// Full reports, without blocking, whether the disk is down to its reserve.
 	// That too makes the node unfit.
 	Full func() bool
-	// Low reports, without blocking, whether half of that reserve is gone.
-	Low func() bool
 	// Usage is called every few seconds, for load-based leadership transfer.
 	Usage func() Usage
 	// TrustDisk means that the operator accepts the loss of whatever this disk lacks. Replicas then wait

@@ -53,7 +53,6 @@ type followerStatus struct {
 	heard    int64 // the tick of the last
 	unable   int64 // the last tick at which it was absent, or could not lead
 	full     bool  // its disk is full
-	low      bool  // and half of its reserve is gone
 	able     bool  // it last said that it could lead
 	stopping bool  // it last said that it is stopping
 	load     loadbalance.Load
@@ -83,7 +82,7 @@ func (l *leadership) hear(from base.NodeID, reply *message, now int64) {
 	if !reply.able || !l.present(from, now) {
 		c.unable = now
 	}
-	c.heard, c.full, c.low, c.able, c.stopping, c.load = now, reply.full, reply.low, reply.able, reply.stopping, reply.load
+	c.heard, c.full, c.able, c.stopping, c.load = now, reply.full, reply.able, reply.stopping, reply.load
 	l.followers[from] = c
 }
 

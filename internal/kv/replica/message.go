@@ -48,7 +48,6 @@ type message struct {
 	reject     bool
 	able       bool             // in MsgHeartbeatResp: the sender could lead
 	full       bool             // in MsgHeartbeatResp: the sender's disk is full
-	low        bool             // in MsgHeartbeatResp: half of its reserve is gone too; new in wire.V6
 	stopping   bool             // in MsgHeartbeatResp: the sender is stopping; elsewhere sent by version 2, and ignored
 	forLoad    bool             // in MsgTimeoutNow: this is a load-based transfer
 	load       loadbalance.Load // in MsgHeartbeatResp: the sender's load
@@ -139,9 +138,6 @@ func (m *message) Wire(c *wire.Codec) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		m.load.Wire(c)
-		if c.Since(wire.V6, m.low) {
-			c.Bool(&m.low)
-		}
 	}
 	c.Bytes(&m.context)
 	index := m.index

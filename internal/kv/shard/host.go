@@ -38,8 +38,8 @@ type Config struct {
 	IsChild func(base.ShardID) bool
 	// KeepBuilt, if not nil, stores a shard's receipt for the end of a build somewhere other than on its replicas' disks.
 	KeepBuilt func(context.Context, base.ShardID, replica.Receipt) error
-	// AdmitsDeletion, if not nil, reports whether a full disk can still take a deletion of so many bytes, given the group's LowOnSpace.
-	AdmitsDeletion func(bytes uint64, groupIsLow bool) bool
+	// AdmitsDeletion, if not nil, reports whether a full disk can still take a deletion of so many bytes.
+	AdmitsDeletion func(bytes uint64) bool
 }
 
 // A Host serves the shard replicas of one node.
@@ -52,7 +52,7 @@ type Host struct {
 	isChild   func(base.ShardID) bool
 	keepBuilt func(context.Context, base.ShardID, replica.Receipt) error
 
-	admitsDeletion func(bytes uint64, groupIsLow bool) bool
+	admitsDeletion func(bytes uint64) bool
 
 	dependencyTimeout atomic.Int64 // a time.Duration
 	leasePeriod       time.Duration

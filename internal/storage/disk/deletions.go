@@ -10,17 +10,13 @@ const rationBytes, rationPeriod = 1 << 20, time.Minute
 
 // AdmitsDeletion reports whether a shard whose disks are full may write a deletion of so many bytes, and counts them if so. The second
 // half of the reserve is kept for the log and the flushes, without which not even a drop could free space.
-// groupIsLow says that no majority of the shard's disks has that half left.
-func (w *Monitor) AdmitsDeletion(bytes uint64, groupIsLow bool) bool {
-	return !groupIsLow && w.keepsHalfOfReserve(bytes) || w.deletions.take(bytes)
-}
-
-// Low reports whether half of the reserve is gone.
-func (w *Monitor) Low() bool { return !w.keepsHalfOfReserve(0) }
-
-func (w *Monitor) keepsHalfOfReserve(taken uint64) bool {
+// A disk that is not full itself says nothing of how much the others have left.
+func (w *Monitor) AdmitsDeletion(bytes uint64) bool {
 	usage, err := w.fs.GetDiskUsage(w.dir)
-	return err == nil && usage.AvailBytes >= reserveOf(usage)/2+taken
+	if err == nil && !hasSpaceAgain(usage) && usage.AvailBytes >= reserveOf(usage)/2+bytes {
+		return true
+	}
+	return w.deletions.take(bytes)
 }
 
 type ration struct {

@@ -18,16 +18,12 @@ func (d diskWith) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestDeletionsAreRationedUnlessHalfOfTheReserveIsKnownToBeLeft(t *testing.T) {
-	for _, c := range []struct {
-		free                 uint64
-		groupIsLow, rationed bool
-	}{{maxReserve / 4, false, true}, {maxReserve * 3 / 4, false, false}, {maxReserve * 3 / 4, true, true}, {10 * maxReserve, true, true}, {10 * maxReserve, false, false}} {
+	for free, rationed := range map[uint64]bool{maxReserve / 4: true, maxReserve * 3 / 4: false, 10 * maxReserve: true} {
 		synctest.Test(t, func(t *testing.T) {
-			w := &Monitor{fs: diskWith{free: c.free}}
-			admits := func(bytes uint64) bool { return w.AdmitsDeletion(bytes, c.groupIsLow) }
+			w := &Monitor{fs: diskWith{free: free}}
 			for range 2 {
-				if admits(2*rationBytes) == c.rationed || !admits(rationBytes) || admits(1) == c.rationed {
-					t.Errorf("wrongly judged: %+v", c)
+				if w.AdmitsDeletion(2*rationBytes) == rationed || !w.AdmitsDeletion(rationBytes) || w.AdmitsDeletion(1) == rationed {
+					t.Errorf("with %d bytes free, that deletions are rationed should be %v", free, rationed)
 				}
 				time.Sleep(rationPeriod)
 			}

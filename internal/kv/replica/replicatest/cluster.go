@@ -64,7 +64,6 @@ type Node struct {
 
 	Unfit atomic.Bool                   // makes the host's Config.Fit report false
 	Full  atomic.Bool                   // its disk is down to the reserve
-	Low   atomic.Bool                   // and to half of it
 	Usage atomic.Pointer[replica.Usage] // what its Config.Usage reports
 	Syncs sync.RWMutex                  // while a test holds it, the log's syncs wait
 	// Spared, if set, is asked before each sync whether it may ignore Syncs.
@@ -144,7 +143,7 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 	config := replica.Config{
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters, Witness: n.Witness,
-		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load, Low: n.Low.Load,
+		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks, Shun: c.options.Shun,
 		AnnounceLoss: c.announceLoss, Version: func() wire.Version { return cmp.Or(c.options.Version, wire.Newest) },
