@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/sql/plan"
@@ -40,6 +39,7 @@ func (c Cluster) nodesView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
+			voters, timeQuorum := c.Plane.Members(), c.Jobs.Clock.Members()
 			for _, node := range nodes {
 				version, expires := datum.Null, datum.Null
 				if record, ok := newest[node.ID]; ok {
@@ -47,8 +47,10 @@ func (c Cluster) nodesView() *plan.Source {
 				}
 				status := statuses[node.ID]
 				state := status.State.String()
-				votes := c.votes(node)
-				if status.Drained() && !votes {
+				votes := slices.Contains(voters, node.Address)
+				// The time quorum follows the embedded etcd's voters later, and depends on a former one until then.
+				keepsTime := len(voters) > 0 && slices.Contains(timeQuorum, node.ID)
+				if status.Drained() && !votes && !keepsTime {
 					state = "drained"
 				}
 				rows = append(rows, row{
@@ -60,13 +62,6 @@ func (c Cluster) nodesView() *plan.Source {
 			return rows, nil
 		},
 	}
-}
-
-// votes reports whether a node is a voter of the embedded etcd. The time quorum follows those a
-// little later, so the cluster depends on a former voter until it has left that too.
-func (c Cluster) votes(node control.Node) bool {
-	voters := c.Plane.Members()
-	return slices.Contains(voters, node.Address) || len(voters) > 0 && slices.Contains(c.Jobs.Clock.Members(), node.ID)
 }
 
 // nodeFunctions returns the functions that change a node's state.

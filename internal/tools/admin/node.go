@@ -89,7 +89,7 @@ func callNodeFunction(ctx context.Context, dsns []string, function string, id in
 	})
 }
 
-// AwaitDrained shows a draining node's progress until it has no replica and is no longer an etcd voter.
+// AwaitDrained shows a draining node's progress until it has no replica and no vote, in etcd or in the time quorum.
 func AwaitDrained(ctx context.Context, dsns []string, id int64, out io.Writer) error {
 	board := progress.NewBoard(out)
 	defer board.Close()
@@ -100,13 +100,15 @@ func AwaitDrained(ctx context.Context, dsns []string, id int64, out io.Writer) e
 			return err
 		case node.State == "active":
 			return fmt.Errorf("the drain of node %d has been undone", id)
-		case node.Replicas == 0 && !node.Etcd:
+		case node.Replicas == 0 && !node.Etcd && node.State != "draining":
 			return nil
 		}
 		total = max(total, node.Replicas)
 		note := fmt.Sprintf("%d replicas left, %d moving", node.Replicas, node.Moving)
 		if node.Etcd {
 			note += ", and its vote in etcd"
+		} else if node.Replicas == 0 {
+			note += ", and its vote in the time quorum"
 		}
 		board.Show(fmt.Sprint("draining node ", id), total-node.Replicas, total, note)
 		select {
