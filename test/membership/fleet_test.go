@@ -1,12 +1,15 @@
 package membership
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/admin"
@@ -140,8 +143,16 @@ func TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt(t *testing.T) {
 		return knowsVoters(f.Node(1), f.Node(1), f.Node(3), f.Node(4))
 	})
 	const state = "SELECT state || ' ' || etcd FROM ledgerline.nodes WHERE id = 2"
-	if got := f.conn.Text(state); got != "draining true" {
-		t.Errorf("a member of the time quorum is shown as %q", got)
+	if got := f.conn.Text(state); got != "draining false" {
+		t.Errorf("a member of the time quorum that has left etcd is shown as %q", got)
+	}
+	if got := f.conn.Text("SELECT string_agg(id::text, ' ' ORDER BY id) FROM ledgerline.nodes WHERE etcd"); got != "1 3 4" {
+		t.Errorf("etcd's voters are shown as %s", got)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if admin.AwaitDrained(ctx, []string{f.Node(1).DSN}, 2, io.Discard) == nil {
+		t.Error("node drain does not wait for the time quorum")
 	}
 	for _, n := range f.Nodes {
 		n.Point("clock.following").Release()
