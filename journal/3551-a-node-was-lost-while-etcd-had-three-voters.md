@@ -1,6 +1,6 @@
 # The simulation lost a node for good while etcd had three voters
 
-Status: current. Open.
+Status: current.
 Subject: Bugs that independent checks found.
 
 **How it showed.** Seed 1799536600349 failed on the code of [3550](3550-a-commit-ends-by-its-nodes-clock-too.md), as one of about 400 fresh seeds. The cluster never served again. No answer was wrong.
@@ -9,10 +9,19 @@ Subject: Bugs that independent checks found.
 Node 1, etcd's leader, was then cut off for four seconds, and node 6 had not been replaced when node 2 crashed at 100.6 s. A voter of three that has crashed waits for both others,
 or for `--trust-disk`. That is the documented protection against old disks ([3212](3212-healthy-with-a-removed-voter.md)).
 
-The operator means to destroy a node only while there are five voters (`canSpare`), and counts them by the column `etcd` of `ledgerline.nodes`.
-But that column is also true for a former voter that is still in the time quorum, and the logs show the quorum on nodes 1 to 5 until at least 98 s. So it must have counted six.
-We inferred that from the logs: the history does not keep the view's answer. A real operator could misread the column in the same way.
+The operator destroys a node only while the column `etcd` of `ledgerline.nodes` shows five voters (`canSpare`). Since [3205](3205-a-former-voter-was-still-needed.md), that column was also true of a former voter in the time quorum,
+although the manual says that it marks etcd's voting members. The history does not keep the view's answer, but the logs bound it. The operator asks at most 15 s before it acts. From 70.7 s on, etcd had at most four voters.
+The time quorum stayed on nodes 1 to 5 until after 97.9 s, so every node showed at least five. A real operator would have been misled alike.
+So was `status`, which judged the loss of a zone by a set that was neither quorum, and could call a removed node a member of etcd after it had left.
 
-**Not fixed.** The wait itself cannot go. The column could name only etcd's voters, but it is how an operator sees that the cluster still depends on a former one.
-Or `canSpare` could count the true voters, which changes the workload and so needs an independent check. There was no time to test either.
-The seed is not in `seeds.txt`, since no fix exists for it to guard.
+**The fix.** The column names etcd's voters alone, as it did in the last release. The state `drained` still waits for the time quorum, and `node drain` and `node remove`, which had waited for the column, now wait for that state too.
+The simulated operator is unchanged.
+
+We rejected two other ways. To count the true voters only in `canSpare` would leave the column wrong for people. To show only nodes that are in both quorums would hide a new voter, which would then look safe to destroy.
+
+**The cost.** The column alone no longer says that a zone may be lost, which was half of 3205. `status` does, since it judges etcd and the time quorum each by itself, and the manual now says to ask it. `ledgerline_clock_member` shows the same for one node.
+
+**The test.** `TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt` holds the time quorum back after a replacement. Without the fix the view shows four voters of three. It also checks that the node is still `draining`, and that the command waits.
+The seed is not in `seeds.txt`, since it repeats only with the binary that found it.
+
+**What is left.** A reading of the code shows that `canSpare` is asked before the node is reserved, which may take 15 s, and that the answering node's list of voters can lag. Either could let the operator destroy one of three. No seed has shown that.
