@@ -12,6 +12,7 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(`CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
 		$$BEGIN EXECUTE 'SELECT ' || value INTO value; RETURN value; EXCEPTION WHEN OTHERS THEN RETURN sqlstate; END$$`)
+	conn.Do(`CREATE FUNCTION to_date(text) RETURNS int LANGUAGE sql RETURN 1; CREATE FUNCTION regexp_count(int) RETURNS int LANGUAGE sql RETURN 1`)
 	try := func(value string) string { return "SELECT try($$" + value + "$$)" }
 	for value, postgres := range map[string]string{
 		"chr(0)":                      "54000",
@@ -25,6 +26,16 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"nowhere(1)":                  "42883",
 		"1 = 'a'::text":               "42883",
 		"1 FROM nowhere":              "42P01",
+		"1 FROM pg_temp.scratch":      "42P01",
+		"1 FROM pg_payments":          "42P01",
+		"1 FROM pg_user_payments":     "42P01",
+		"try(1, 2)":                   "42883",
+		"'a' ~ 'a{3,2}'":              "2201B",
+		"'a' ~ 'a{1001}'":             "2201B",
+		"date '04:05 1999.032'":       "22007",
+		"date 'BC 1999.032'":          "22007",
+		"date '04:05 1999 032'":       "1999-02-01",
+		"date '1999.032 04:05 BC'":    "1999-02-01 BC",
 		"date 'J2451187'":             "1999-01-08",
 		"date 'J9999999999'":          "22008",
 		"date 'J'":                    "22007",
@@ -42,6 +53,12 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"inet '10.0.0.1' + 1":          pgerr.UndefinedFunction,
 		"unnest('a'::tsvector)":        pgerr.UndefinedFunction,
 		"to_tsvector('german', 'a')":   pgerr.UndefinedObject,
+		"to_date('2024', 'YYYY')":      pgerr.UndefinedFunction,
+		"regexp_count('a', 'a', 1)":    pgerr.UndefinedFunction,
+		`'a.' ~ '(a{1,63}\.){1,127}'`:  pgerr.InvalidRegularExpression,
+		"'a' ~ repeat('a', 33000)":     pgerr.InvalidRegularExpression,
+		"1 FROM pg_catalog.pg_config":  pgerr.UndefinedTable,
+		"1 FROM pg_hba_file_rules":     pgerr.UndefinedTable,
 		"1 FROM pg_stat_database":      pgerr.UndefinedTable,
 	} {
 		conn.Fails(code, try(valid))

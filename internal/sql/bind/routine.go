@@ -174,7 +174,12 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 	}
 	best := resolve(signatures, typesOf(args))
 	if len(best) != 1 || slices.ContainsFunc(signatures, func(f *expr.Func) bool { return f != best[0] && slices.Equal(f.Args, best[0].Args) }) {
-		return nil, nil, unresolved(name, typesOf(args), len(best) > 0)
+		err := unresolved(name, typesOf(args), len(best) > 0)
+		mayBeBuiltIn := len(others) > 0 || len(n.Funcname) == 1 && absentFunctions.MatchString(name)
+		if len(best) == 0 && mayBeBuiltIn && n != b.Procedure {
+			err = pgerr.From(err).WithDetail(MayLackForm)
+		}
+		return nil, nil, err
 	}
 	c, isRoutine := candidates[best[0]]
 	switch {

@@ -35,6 +35,7 @@ var (
 
 	groupReference = regexp.MustCompile(`\\[1-9]`)
 
+	// errRegexpTooComplex must stay an IsDataError. A handler for OTHERS knows by its words that it is our limit.
 	errRegexpTooComplex = pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: regular expression is too complex")
 )
 
@@ -197,8 +198,20 @@ func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.R
 	}
 	if problem, ok := errors.AsType[*syntax.Error](err); ok {
 		err = invalidRegexp(problem.Code)
+		if isLimitOfGo(problem) {
+			err = errRegexpTooComplex
+		}
 	}
 	return source, tree, err
+}
+
+// isLimitOfGo reports whether a pattern was refused for its size, and not for a mistake.
+func isLimitOfGo(problem *syntax.Error) bool {
+	if problem.Code == syntax.ErrInvalidRepeatSize { // a count that is valid by itself has multiplied with those inside it
+		_, err := syntax.Parse("a"+problem.Expr, syntax.Perl)
+		return err == nil
+	}
+	return problem.Code == syntax.ErrLarge || problem.Code == syntax.ErrNestingDepth
 }
 
 // instructionsOf estimates the size of a tree's program. A count such as {1000} multiplies it.

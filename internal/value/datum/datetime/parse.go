@@ -90,6 +90,7 @@ type moment struct {
 	monthName int
 	beforeEra bool
 	meridian  string // "am", "pm" or ""
+	joinsLate bool   // a date with separators has come after a time or BC, where PostgreSQL reads no day of the year
 }
 
 func readDated(text string, zone *time.Location) (moment, error) {
@@ -178,6 +179,9 @@ func (m *moment) readNumber(s *scanner) error {
 			m.numbers = [3]string{year, month, day}
 		}
 		return nil
+	}
+	if m.count == 0 && strings.IndexAny(string(*s), "-/.") == 0 {
+		m.joinsLate = m.hasTime || m.beforeEra
 	}
 	m.numbers[m.count] = digits
 	m.count++
@@ -319,7 +323,7 @@ func (m *moment) setZone(name string) (err error) {
 // resolveDate decides which number is which: a long first one is the year.
 func (m *moment) resolveDate() error {
 	n, laterDays := m.numbers, int64(0)
-	if day := number(n[1]); m.count == 2 && m.monthName == 0 && len(n[0]) > 2 && len(n[1]) == 3 && day >= 1 && day <= 366 { // of the year
+	if day := number(n[1]); m.count == 2 && m.monthName == 0 && !m.joinsLate && len(n[0]) > 2 && len(n[1]) == 3 && day >= 1 && day <= 366 { // of the year
 		n[1], n[2], laterDays = "1", "1", day-1
 	} else if m.fields() != len(n) {
 		if first := number(n[0]); m.monthName == 0 && len(n[0]) <= 2 && (first < 1 || first > 12) {
