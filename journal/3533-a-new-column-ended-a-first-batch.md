@@ -9,6 +9,6 @@ Subject: Bugs that independent checks found.
 
 **The fix.** Until then it takes the columns that the client was asked for. After a swap or a rewrite it still fails, with nothing written.
 
-**A wrong guess.** We counted on the check that guards later batches to see a conversion. But a block converts an empty table without a record of it, like a `TRUNCATE`, and the rows went in unconverted. So the first batch goes on only in the same primary index.
+**A wrong guess.** We counted on the check that guards later batches to see a conversion. But a block converts an empty table without a record of it, like a `TRUNCATE`, and the rows went in unconverted. So the first batch went on only in the same primary index, until [3650](3650-a-retried-copy-skipped-a-conversion.md) gave every first batch one rule.
 
 **The test** is `TestACopyWithoutAListGoesOnAfterANewColumnInItsFirstBatch`.

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/schema/catalog"
@@ -102,10 +103,11 @@ type copyLoader struct {
 	portal     *Portal
 	batchRows  int64 // 0 if all rows are one batch
 	autocommit bool  // each batch commits by itself, and is retried after a conflict
+	upgrading  bool  // it began when catalog.Table.Converted was not yet kept
 
 	format        *plan.Copy // in whose types the client sends its rows. A later plan may have wider ones.
 	invited       *plan.Plan // under which the client was asked for them
-	committed     *plan.Plan // of the last batch; during the first, nil unless nameColumns has gone by invited
+	committed     *plan.Plan // of the last batch; nil during the first
 	reader        CopyReader // nil until the first row is wanted
 	ended         bool       // the reader has returned io.EOF
 	read          int64      // rows of this batch that came from the reader
@@ -121,6 +123,7 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 		l.batchRows = 0
 	}
 	l.autocommit, l.format = autocommit, l.portal.target.plan.Copy
+	l.upgrading = s.engine.Plane.Version() < wire.V6
 	var total int64
 	for !l.ended {
 		count, err := l.writeBatch(ctx)
@@ -174,21 +177,19 @@ func (l *copyLoader) nameColumns(ctx context.Context) bool {
 	if err != nil || !copyGoesOn(earlier.Copy, statement.plan.Copy) {
 		return false
 	}
-	if l.committed == nil && earlier.Uses[0].Table.Primary().ID != statement.plan.Uses[0].Table.Primary().ID {
-		return false // the conversion of an empty table leaves no other trace
-	}
 	l.portal.target, l.portal.source = statement, source{} // which would bring back the old text
-	l.committed = earlier                                  // the COPY counts as older than the change, so mayHaveBeenConverted must judge that
 	return true
 }
 
-// mayHaveBeenConverted reports whether a rewrite or a swap may have changed the values that earlier batches have stored. The rest would lack that change.
+// mayHaveBeenConverted reports whether a rewrite or a swap may have changed the table's values since the client was asked for its rows.
+// Those that are not yet stored would lack that change.
 func (l *copyLoader) mayHaveBeenConverted() bool {
-	if l.committed == nil {
+	earlier := cmp.Or(l.committed, l.invited)
+	if earlier == nil {
 		return false
 	}
 	now := l.portal.target.plan
-	was, is := l.committed.Uses[0].Table, now.Uses[0].Table
+	was, is := earlier.Uses[0].Table, now.Uses[0].Table
 	isSwapped := func(sent plan.Column) bool {
 		from, existed := was.Column(sent.Name)
 		to, _ := is.Column(sent.Name)
@@ -199,10 +200,12 @@ func (l *copyLoader) mayHaveBeenConverted() bool {
 		return true
 	case was.Primary().ID == is.Primary().ID:
 		return false
+	case l.committed == nil:
+		return was.Converted != is.Converted || l.upgrading
 	case !sameColumns(l.committed.Copy.Columns, now.Copy.Columns): // the table remembers only its last rewrite
 		return true
 	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot && is.Rewritten.From != 0:
-		return false
+		return was.Converted != is.Converted // a block that converts the table by itself leaves no other trace
 	case is.Rewritten.From != was.Primary().ID: // another came before it, or it has not kept its conversions
 		return true
 	}

@@ -1,6 +1,9 @@
 package wire
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestABatchedCopyEndsAfterARewriteThatItCannotFollow(t *testing.T) {
 	node := startNode(t)
@@ -31,4 +34,48 @@ func TestABatchedCopyEndsAfterARewriteThatItCannotFollow(t *testing.T) {
 	awaitCount(t, check, "t", 2)
 	check.Do("TRUNCATE t") // which leaves no row in another unit
 	c.exchange("COPY_6 Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
+}
+
+// Each migration makes the first batch run again. The rows come after it, but the client was asked for them before.
+func TestAFirstBatchThatRunsAgainSkipsNoConversion(t *testing.T) {
+	node := startNode(t)
+	check, c := node.Connect(), connect(t, node)
+	const convert = "ALTER TABLE t ALTER price TYPE int USING price * 100"
+	const empty, full = "", "; INSERT INTO t VALUES (0, 7)"
+	for i, change := range []struct {
+		rows         string
+		migration    []string
+		outcome, sum string
+	}{
+		{empty, []string{"BEGIN; " + convert + "; COMMIT"}, "ERROR(40001)", "0"},
+		{full, []string{convert + ", ALTER k TYPE int USING k + 100"}, "ERROR(40001)", "700"},
+		{full, []string{convert, "ALTER TABLE t ALTER note TYPE varchar(50)"}, "ERROR(40001)", "700"},
+		{full, []string{convert, "ALTER TABLE t ADD fee int", "ALTER TABLE t ALTER fee SET DEFAULT 1"}, "ERROR(40001)", "700"},
+		{full, []string{"TRUNCATE t"}, "COPY_3", "21"},
+		{full, []string{"ALTER TABLE t ADD fee int", "TRUNCATE t"}, "COPY_3", "21"},
+		{full, []string{"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, price), ALTER price TYPE bigint"}, "COPY_3", "28"},
+	} {
+		for j, list := range []string{"", "(k, price, note)"} {
+			t.Log(change.migration, list)
+			check.Do("DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, price int, note text)" + change.rows)
+			c.exchange("SET Ready(I) CopyInResponse", query(fmt.Sprint("SET ledgerline.copy_batch_rows = ", (i+j)%2*2)), query("COPY t "+list+" FROM STDIN"))
+			for _, statement := range change.migration {
+				check.Do(statement)
+			}
+			c.exchange(change.outcome+" Ready(I)", copyRows("1\t7\ta\n2\t7\tb\n3\t7\tc\n")...)
+			c.exchange(fmt.Sprintf("RowDescription Row[%q] SELECT_1 Ready(I)", change.sum), query("SELECT coalesce(sum(price), 0) FROM t"))
+		}
+	}
+}
+
+func TestABatchedCopyEndsAfterABlockHasConvertedItsEmptiedTable(t *testing.T) {
+	node := startNode(t)
+	check, c := node.Connect(), connect(t, node)
+	check.Do("CREATE TABLE t (k int PRIMARY KEY, price int)")
+	c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = 2"), query("COPY t FROM STDIN"), copyRows("1\t7\n2\t7\n3\t7\n")[0])
+	awaitCount(t, check, "t", 2)
+	check.Do("DELETE FROM t WHERE k < 3")
+	check.Do("BEGIN; ALTER TABLE t ALTER price TYPE int USING price * 100; COMMIT")
+	c.exchange("ERROR(0A000) Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
+	c.exchange(`RowDescription Row["0"] SELECT_1 Ready(I)`, query("SELECT count(*) FROM t WHERE price = 7"))
 }
