@@ -31,7 +31,7 @@ func TestACopyWithoutAListGoesOnAfterANewColumnInItsFirstBatch(t *testing.T) {
 	for _, change := range []struct{ batch, migration, outcome, sum string }{
 		{"2", "ALTER fee SET DEFAULT 1", "COPY_3", "21"},
 		{"0", "ALTER fee SET DEFAULT 1", "COPY_3", "21"},
-		{"2", "ALTER price TYPE int USING price * 100", "ERROR(0A000)", "0"},
+		{"2", "ALTER price TYPE int USING price * 100", "ERROR(40001)", "0"},
 		{"2", "ALTER fee SET DEFAULT 1; ALTER TABLE t RENAME price TO cost; ALTER TABLE t ADD price int", "ERROR(40001)", "0"},
 	} {
 		c := connect(t, node)
