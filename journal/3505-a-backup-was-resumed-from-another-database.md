@@ -7,8 +7,9 @@ Subject: Bugs that independent checks found.
 
 **The cause.** Only the list of definitions refuses another database, and a resumed run does not read it. Its `COPY` found no table, or another of that name, which it took for DDL.
 
-**The fix.** A run checks its database before it resumes. And it removes only a backup that it has begun itself, since a copy of the cluster that lacks the snapshot would mislead it too.
+**The fix.** A run checks its database before it resumes.
 
-**The cost.** If a chain's full backup is interrupted and then spoiled, its files must be removed by hand, as before 3510. The error names them.
+**What we undid.** At first a run also removed only a backup that it had begun itself. A second check showed the price: one interrupted nightly backup, whose snapshot then expired, stopped every later one.
+So a run against a copy of the cluster that lacks the snapshot can still remove an unfinished backup. That costs only its work.
 
-**Test.** `TestAnInterruptedBackupOutlastsARunThatCannotResumeIt`.
+**Test.** `TestAnInterruptedBackupIsKeptWhileARunCouldResumeIt`.

@@ -17,7 +17,7 @@ A `COPY TO` of text or CSV that has sent nothing takes the new columns. The back
 
 An incremental run whose full backup cannot be finished removes the files that its plan lists, and the plan last. The run fails, and the next takes a new snapshot.
 
-It does not do so in a bucket. Nothing locks one, so a run could delete the parts of another that is about to write its manifest. A plain backup keeps its files too, as it always has, and so does one that was resumed ([3505](3505-a-backup-was-resumed-from-another-database.md)). Both errors say what to remove.
+It does not do so in a bucket. Nothing locks one, so a run could delete the parts of another that is about to write its manifest. A plain backup keeps its files too, as it always has. Both errors say what to remove.
 We thought of closing the failed link with an empty increment, which deletes nothing and so would suit a bucket. It cannot help the first link, or one whose changes are gone, and we did not build it.
 
 There is no cost. Our first guess was pgx's cache of statements, but the backup sends its `COPY` as a simple query.

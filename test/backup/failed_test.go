@@ -36,7 +36,7 @@ func TestAChainGoesOnAfterDDLHasFailedItsFullBackup(t *testing.T) {
 	expect(t, conn, "SELECT count(*) FROM a", "3")
 }
 
-func TestAnInterruptedBackupOutlastsARunThatCannotResumeIt(t *testing.T) {
+func TestAnInterruptedBackupIsKeptWhileARunCouldResumeIt(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}})
 	conn, holder, chain := c.Node(1).Connect(), c.Node(1).Connect(), options(c, t.TempDir())
@@ -57,7 +57,9 @@ func TestAnInterruptedBackupOutlastsARunThatCannotResumeIt(t *testing.T) {
 	elsewhere := chain
 	elsewhere.DSNs = []string{c.Node(1).DSNFor("ledgerline", "shop")}
 	refused(t, `connect to database "ledgerline"`)(backup.Backup(t.Context(), elsewhere))
-	conn.Do("DROP TABLE t")
-	refused(t, "and begin again")(backup.Backup(t.Context(), chain))
 	refused(t, "is unfinished")(backup.Verify(t.Context(), chain.Dir))
+
+	conn.Do("DROP TABLE t") // now no run can
+	refused(t, "the next run begins again")(backup.Backup(t.Context(), chain))
+	must(backup.Backup(t.Context(), chain))
 }

@@ -116,7 +116,7 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, later bool, c
 		err = copied(b.manifest)
 	}
 	if isSpoiled(err) {
-		return nil, b.giveUp(ctx, err, earlier == nil)
+		return nil, b.giveUp(ctx, err)
 	}
 	if err != nil {
 		return nil, err
