@@ -533,6 +533,7 @@ This page is generated. [README.md](README.md) says how.
 | [3217](3217-nodes-of-unit-tests-shared-a-directory.md) | The nodes of some unit tests shared one scratch directory | current |
 | [3386](3386-three-easings-undone.md) | Three easings undone | current |
 | [3500](3500-a-test-queued-for-a-second-turn.md) | A test queued for a second turn | current |
+| [3507](3507-verdicts-on-the-last-changed-tests.md) | Verdicts on the last changed tests | current |
 | [3570](3570-a-check-of-tests-that-could-fail-by-chance.md) | A check of the latest tests, and three that could fail by chance | current |
 
 ## Benchmarks and runs on separate machines
@@ -1197,7 +1198,7 @@ This page is generated. [README.md](README.md) says how.
 | [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | current |
 | [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
 | [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
-| [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current. Open |
+| [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
 | [3581](3581-a-restore-repeated-a-dropped-sequence.md) | A restore to a moment repeated a dropped sequence | current |
@@ -1208,3 +1209,8 @@ This page is generated. [README.md](README.md) says how.
 | [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
 | [3602](3602-a-field-could-not-be-grouped-by.md) | A field of a function's row could not be grouped by | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
+| [3640](3640-others-missed-a-users-table.md) | OTHERS missed a user's missing table | current |
+| [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | current |
+| [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | current |
+| [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | current |
+| [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | current |
