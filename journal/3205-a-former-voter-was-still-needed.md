@@ -8,6 +8,6 @@ Subject: Bugs that independent checks found.
 **The cause.** The time quorum follows the voters up to a second later, and still had a third member in that zone. We knew of that second for a node that joins ([2310](2310-how-near-the-cluster-tests-run-to-their-limits.md)), and had made our own tests wait it out.
 An operator had nothing to wait for. The state `drained`, which says that a machine can be switched off, came as early.
 
-**The fix.** A former voter is not `drained` until it has left the time quorum. The column `etcd` at first counted it too, which [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) undid: whether a zone may be lost is for `status` to say. To make the quorum follow sooner would only shorten the window, since the two memberships cannot change in one step.
+**The fix.** The view counts a former voter until it has left the time quorum, unless etcd has shrunk ([3551](3551-a-node-was-lost-while-etcd-had-three-voters.md)). To make the quorum follow sooner would only shorten the window, since the two memberships cannot change in one step.
 
 **The test.** `TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt`.

@@ -14,14 +14,16 @@ although the manual says that it marks etcd's voting members. The history does n
 The time quorum stayed on nodes 1 to 5 until after 97.9 s, so every node showed at least five. A real operator would have been misled alike.
 So was `status`, which judged the loss of a zone by a set that was neither quorum, and could call a removed node a member of etcd after it had left.
 
-**The fix.** The column names etcd's voters alone, as it did in the last release. The state `drained` still waits for the time quorum, and `node drain` and `node remove`, which had waited for the column, now wait for that state too.
+**The fix.** The column leaves out former voters whenever etcd is smaller than the time quorum. The state `drained` still waits for the time quorum, and `node drain` and `node remove` now wait for that state too.
 The simulated operator is unchanged.
+
+**A first fix that we undid.** The column named etcd's voters alone. That brought 3205 back: nine nodes lost a zone just as the column showed the members spread, and stopped in one run of three.
 
 We rejected two other ways. To count the true voters only in `canSpare` would leave the column wrong for people. To show only nodes that are in both quorums would hide a new voter, which would then look safe to destroy.
 
-**The cost.** The column alone no longer says that a zone may be lost, which was half of 3205. `status` does, since it judges etcd and the time quorum each by itself, and the manual now says to ask it. `ledgerline_clock_member` shows the same for one node.
+**The cost.** The column still answers two questions, how many members there are and where. While the time quorum lags behind two replacements, three members show as five. `status` judges etcd by that column too.
 
-**The test.** `TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt` holds the time quorum back after a replacement. Without the fix the view shows four voters of three. It also checks that the node is still `draining`, and that the command waits.
+**The test.** `TestAnEtcdThatHasShrunkIsShownSoBeforeTheTimeQuorumFollows` holds the time quorum back. Without the fix the view shows five voters of three.
 The seed is not in `seeds.txt`, since it repeats only with the binary that found it.
 
 **What is left.** A reading of the code shows that `canSpare` is asked before the node is reserved, which may take 15 s, and that the answering node's list of voters can lag. Either could let the operator destroy one of three. No seed has shown that.

@@ -1188,6 +1188,7 @@ This page is generated. [README.md](README.md) says how.
 | [3504](3504-full-followers-refuse-a-delete.md) | Full followers refuse a DELETE | current. Open |
 | [3505](3505-a-backup-was-resumed-from-another-database.md) | A backup was resumed from another database | current |
 | [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
+| [3508](3508-what-the-last-check-found.md) | What a check of 3506, 3552, 3641 and 3650 found | current. Open |
 | [3510](3510-ddl-stopped-a-chain-of-backups.md) | One DROP COLUMN stopped a chain of backups | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |

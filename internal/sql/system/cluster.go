@@ -47,9 +47,10 @@ func (c Cluster) nodesView() *plan.Source {
 				}
 				status := statuses[node.ID]
 				state := status.State.String()
-				votes := slices.Contains(voters, node.Address)
 				// The time quorum follows the embedded etcd's voters later, and depends on a former one until then.
 				keepsTime := len(voters) > 0 && slices.Contains(timeQuorum, node.ID)
+				// But if etcd has shrunk, to count that one would promise more losses than etcd survives.
+				votes := slices.Contains(voters, node.Address) || keepsTime && len(voters) >= len(timeQuorum)
 				if status.Drained() && !votes && !keepsTime {
 					state = "drained"
 				}
