@@ -143,11 +143,8 @@ func TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt(t *testing.T) {
 		return knowsVoters(f.Node(1), f.Node(1), f.Node(3), f.Node(4))
 	})
 	const state = "SELECT state || ' ' || etcd FROM ledgerline.nodes WHERE id = 2"
-	if got := f.conn.Text(state); got != "draining false" {
-		t.Errorf("a member of the time quorum that has left etcd is shown as %q", got)
-	}
-	if got := f.conn.Text("SELECT string_agg(id::text, ' ' ORDER BY id) FROM ledgerline.nodes WHERE etcd"); got != "1 3 4" {
-		t.Errorf("etcd's voters are shown as %s", got)
+	if got := f.conn.Text(state); got != "draining true" {
+		t.Errorf("a member of the time quorum is shown as %q", got)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -158,6 +155,33 @@ func TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt(t *testing.T) {
 		n.Point("clock.following").Release()
 	}
 	f.await(state, "drained false")
+}
+
+func TestAnEtcdThatHasShrunkIsShownSoBeforeTheTimeQuorumFollows(t *testing.T) {
+	f := startFleet(t, testcluster.Options{Nodes: 5})
+	testcluster.Eventually(t, "a time quorum that is recorded, and not presumed", func() error {
+		if f.Node(1).Metric("ledgerline_clock_epoch") == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	awaitVoters(t, f.Cluster, f.Nodes...)
+	for _, n := range f.Nodes {
+		n.Point("clock.following").Hold()
+	}
+	f.conn.Do("SELECT ledgerline.drain_node(2)")
+	f.await("SELECT count(*)::text FROM ledgerline.nodes WHERE etcd", "3")
+	const state = "SELECT concat_ws(' ', state, replicas, etcd::text) FROM ledgerline.nodes WHERE id = 2"
+	f.await(state, "draining 0 false")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if admin.AwaitDrained(ctx, []string{f.Node(1).DSN}, 2, io.Discard) == nil {
+		t.Error("node drain does not wait for the time quorum")
+	}
+	for _, n := range f.Nodes {
+		n.Point("clock.following").Release()
+	}
+	f.await(state, "drained 0 false")
 }
 
 func TestADeadNodeIsReplacedAndMayReturn(t *testing.T) {
