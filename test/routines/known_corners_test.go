@@ -33,6 +33,16 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		CREATE VIEW passes AS SELECT passed(s) FROM (SELECT * FROM grows) s`)
 	conn.Do("ALTER TABLE grows RENAME a TO b")
 	conn.Do("ALTER TABLE grows ADD c int")
+	conn.Do(`CREATE TYPE mood AS ENUM ('fine'); CREATE TABLE bill (note mood, payee text, city text);
+		CREATE FUNCTION payee_of(r bill) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r.payee; END';
+		CREATE VIEW billed AS SELECT payee_of('(,bank,Rome)');
+		CREATE TABLE slip (note text, payee text, city text); INSERT INTO slip VALUES ('x', 'bank', 'Rome');
+		CREATE FUNCTION payee_on(r slip) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r.payee; END';
+		CREATE FUNCTION spelled() RETURNS text LANGUAGE sql RETURN payee_on(ROW('x', 'bank', 'Rome'));
+		CREATE FUNCTION a_slip() RETURNS slip LANGUAGE sql AS 'SELECT * FROM slip';
+		CREATE FUNCTION defaulted(city text DEFAULT (a_slip()).city) RETURNS text LANGUAGE sql AS 'SELECT city'`)
+	conn.Do("DROP TYPE mood CASCADE; ALTER TABLE bill ADD extra text")
+	conn.Do("ALTER TABLE slip DROP note; ALTER TABLE slip RENAME city TO town; ALTER TABLE slip ADD city text DEFAULT 'Oslo'")
 	conn.Do(`CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE); CREATE TABLE log (what text);
 		INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1);
 		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (TG_LEVEL); RETURN OLD; END';
@@ -60,6 +70,9 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		{"SELECT set_config('my.x', 'new', true), x FROM setting", "new|new"},
 		{"SELECT kind(t) FROM t", "row"},
 		{"SELECT * FROM passes", "(1,)"},
+		{"SELECT * FROM billed", "bank"},
+		{"SELECT spelled()", "bank"},
+		{"SELECT defaulted()", "Rome"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {

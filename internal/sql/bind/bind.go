@@ -75,6 +75,8 @@ type Binder struct {
 	OnRoutine func(*pg.FuncCall, *catalog.Table)
 	// OnConversion, unless it is nil, is told of each argument of a routine that lacks its parameter's type.
 	OnConversion func(arg *pg.Node, to datum.Type)
+	// OnForeignRow, unless it is nil, is told of a table for whose row a call passes a list of values, or another relation's row.
+	OnForeignRow func(catalog.TableID)
 	// OnTrigramOperator, unless it is nil, is told of each use of an operator of pg_trgm.
 	OnTrigramOperator func(*pg.A_Expr)
 	// HasStar is set once a * or a whole row has been bound.

@@ -198,6 +198,9 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row == 0 {
 			return nil, nil, err
 		}
+		if of := c.params[place].Type.Row; of != 0 && b.OnForeignRow != nil && s.isForeignRow(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), of) {
+			b.OnForeignRow(of)
+		}
 		if of := c.params[place].Type.Row; of != 0 && b.Pins.isStored {
 			if args[i], err = s.withNewColumns(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), args[i], of); err != nil {
 				return nil, nil, err
@@ -238,6 +241,15 @@ func (s clauseBinder) takesRows(c candidate, n *pg.FuncCall, args []*expr.Expr, 
 		}
 	}
 	return true
+}
+
+// isForeignRow reports whether the fields of an argument stay as they are when the table's columns change.
+func (s clauseBinder) isForeignRow(arg *pg.Node, table catalog.TableID) bool {
+	if ref := arg.GetColumnRef(); ref != nil {
+		row := s.wholeRow(ref)
+		return len(row.Columns) > 0 && row.Of != table
+	}
+	return arg.GetRowExpr() != nil || arg.GetAConst().GetSval() != nil
 }
 
 // collationOfCall returns the one that a routine gets from its arguments.
