@@ -1,6 +1,11 @@
 package backup
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/tools/knownbug"
+)
 
 func TestARestoredCallOfAnExtensionIgnoresANewerRoutine(t *testing.T) {
 	t.Parallel()
@@ -15,4 +20,29 @@ func TestARestoredCallOfAnExtensionIgnoresANewerRoutine(t *testing.T) {
 	restoreWhole(t, chain)
 	expect(t, conn, "SELECT * FROM older, newer", "1|1|t|7")
 	expect(t, conn, "WITH changed AS (UPDATE t SET s = s RETURNING s) SELECT count(*) FROM changed", "0")
+}
+
+func TestKnownBugALaterTwinTakesOverAStoredCall(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, `CREATE FUNCTION g(x real DEFAULT similarity('a', 'a')) RETURNS real RETURN x;
+		CREATE TABLE t (s varchar(20), CHECK (similarity(s, s) = 1));
+		CREATE FUNCTION similarity(text, text) RETURNS real IMMUTABLE RETURN 7`)
+	isTakenOver := func(query string) {
+		t.Helper()
+		var bug error
+		if got := conn.Text(query); got != "1" {
+			bug = fmt.Errorf("%s gives %s, and not 1", query, got)
+		}
+		knownbug.Expect(t, bug)
+	}
+	expect(t, conn, "SELECT g()", "1")
+	conn.Do("DROP TABLE t; DROP FUNCTION g, similarity(text, text)")
+	restoreWhole(t, chain)
+	isTakenOver("SELECT g()")
+
+	conn.Do(`CREATE FUNCTION fit() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+		INSERT INTO t VALUES ('a'); DELETE FROM t; RETURN 1; EXCEPTION WHEN check_violation THEN RETURN 0; END$$`)
+	expect(t, conn, "SELECT fit()", "1")
+	conn.Do("ALTER TABLE t ALTER s TYPE text")
+	isTakenOver("SELECT fit()")
 }

@@ -67,3 +67,40 @@ func TestKnownBugAnExtensionThatNobodyMadeWinsACall(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+// listsTrigrams reports whether a dump of a new database would have pg_trgm after some statements.
+func listsTrigrams(conn *testcluster.Conn, statements string) bool {
+	conn.Do("BEGIN; " + statements)
+	defer conn.Do("ROLLBACK")
+	return conn.Int("SELECT count(*) FROM pg_extension WHERE extname = 'pg_trgm'") == 1
+}
+
+func TestAnExtensionIsListedForAWrapperAndASpacedCall(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	const own = "CREATE SCHEMA app; CREATE FUNCTION app.similarity(a text, b text) RETURNS real RETURN "
+	for statements, want := range map[string]bool{
+		own + "public.similarity(lower(a), lower(b))":                                       true,
+		own + "7; CREATE FUNCTION f() RETURNS real RETURN app.similarity('a', 'b')":         false,
+		"CREATE FUNCTION f(a text) RETURNS real LANGUAGE sql AS 'SELECT similarity (a, a)'": true,
+	} {
+		if got := listsTrigrams(conn, statements); got != want {
+			t.Errorf("pg_trgm is listed: %t, after %s", got, statements)
+		}
+	}
+}
+
+func TestKnownBugADumpLacksAnExtensionThatARoutineNeeds(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	for _, statement := range []string{
+		"CREATE FUNCTION similarity(a int, b int) RETURNS real RETURN similarity(a::text, b::text)",
+		"CREATE FUNCTION f(a text) RETURNS bool LANGUAGE sql AS $$SELECT a % 'cat'$$",
+	} {
+		var bug error
+		if !listsTrigrams(conn, statement) {
+			bug = fmt.Errorf("pg_trgm is not listed after %s", statement)
+		}
+		knownbug.Expect(t, bug)
+	}
+}

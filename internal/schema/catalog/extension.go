@@ -35,14 +35,20 @@ func (s *Schema) DependsOn(extension string) (needs bool) {
 	return needs || s.IndexNeeding(extension) != nil
 }
 
-var calledName = regexp.MustCompile(`\w+\(`)
+var calledName = regexp.MustCompile(`(\bpublic\.)?(\w+)\s*\(`)
 
-// textNeeds goes by names, and leaves out those that a routine has.
+// textNeeds goes by names, and leaves out those that may mean a routine.
 func (s *Schema) textNeeds(text, extension string) bool {
 	text = strings.ToLower(text)
 	for name, of := range expr.ExtensionFunctions {
-		if call := name + "("; of == extension && len(s.routines[name]) == 0 && strings.Contains(text, call) && slices.Contains(calledName.FindAllString(text, -1), call) {
-			return true
+		if of != extension || !strings.Contains(text, name) {
+			continue
+		}
+		for _, call := range calledName.FindAllStringSubmatch(text, -1) {
+			mayBeMeant := func(t *Table) bool { return call[1] == "" || s.ScopeName(t.Namespace) == PublicName }
+			if call[2] == name && !slices.ContainsFunc(s.Overloads(name), mayBeMeant) {
+				return true
+			}
 		}
 	}
 	return extension == "pg_trgm" && strings.Contains(text, "operator(public.")

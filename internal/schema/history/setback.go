@@ -12,7 +12,7 @@ import (
 	"ledgerline/internal/value/expr"
 )
 
-// A Setback says how far a sequence had come when setval moved it back. A counter has no history of
+// A Setback says how far a sequence had come when setval moved it back, or an ALTER let it go back. A counter has no history of
 // its own, so without this a restore to an earlier moment would give out values that its rows have.
 type Setback struct {
 	At       base.Timestamp

@@ -133,3 +133,24 @@ func (c Cluster) recordSetback(env *expr.Env, sequences *catalog.Sequences, foun
 	hold.Release()
 	return setback.Store(env.Context, c.Plane)
 }
+
+// RecordTurn keeps a sequence's value in the catalog's history, before an ALTER lets nextval move it back.
+// Others may be drawing, so the value is read only once the record's time has passed.
+func (c Cluster) RecordTurn(env *expr.Env, sequences *catalog.Sequences, sequence *catalog.Sequence) error {
+	if c.Plane.Version() < wire.V6 {
+		return nil
+	}
+	hold, err := c.Leases.HoldCatalog(env.Context)
+	if err != nil {
+		return err
+	}
+	setback := history.Setback{At: hold.Now, Sequence: sequence.ID}
+	hold.Release()
+	if err := c.Jobs.Clock.WaitPast(env.Context, setback.At); err != nil {
+		return err
+	}
+	if setback.Last, setback.Called, err = sequences.Last(env.Context, sequence); err != nil {
+		return err
+	}
+	return setback.Store(env.Context, c.Plane)
+}
