@@ -146,6 +146,9 @@ func TestANodeIsNotDrainedWhileTheTimeQuorumCountsOnIt(t *testing.T) {
 	if got := f.conn.Text(state); got != "draining true" {
 		t.Errorf("a member of the time quorum is shown as %q", got)
 	}
+	if got := f.conn.Text("SELECT string_agg(id::text, ' ' ORDER BY id) FROM ledgerline.nodes WHERE etcd"); got != "1 2 3 4" {
+		t.Errorf("the voters and the replaced one are shown as %s", got)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if admin.AwaitDrained(ctx, []string{f.Node(1).DSN}, 2, io.Discard) == nil {
