@@ -12,3 +12,15 @@ Subject: Benchmarks and runs on separate machines.
 | Unharmed | 0 of 3 | 0 of 3 |
 
 Every answer was right. The ranges overlap, so these runs show no cost. They could hide one of about a tenth.
+
+## Again, up to 74d274c3
+
+That adds two readings of the clock to each commit ([3550](3550-a-commit-ends-by-its-nodes-clock-too.md)). The method is the same.
+
+| | 5bde22ab | 74d274c3 |
+|---|---|---|
+| Build, in seconds | 2.5, 2.1, 2.4 | 2.0, 1.5, 2.1 |
+| Peak, in requests a second and core | 8,400, 8,800, 8,200 | 9,500, 8,500, 8,000 |
+| Unharmed | 0 of 3 | 1 of 3 |
+
+Every answer was right, and again no cost shows.

@@ -1189,6 +1189,7 @@ This page is generated. [README.md](README.md) says how.
 | [3505](3505-a-backup-was-resumed-from-another-database.md) | A backup was resumed from another database | current |
 | [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
 | [3508](3508-what-the-last-check-found.md) | What a check of 3506, 3552, 3641 and 3650 found | current. Open |
+| [3509](3509-what-a-check-of-the-last-mends-found.md) | What a check of 3551, 3660, 3670 and 3671 found | current. Open |
 | [3510](3510-ddl-stopped-a-chain-of-backups.md) | One DROP COLUMN stopped a chain of backups | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |
@@ -1215,3 +1216,10 @@ This page is generated. [README.md](README.md) says how.
 | [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | current |
 | [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | current |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | current |
+| [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | current |
+| [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
+| [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | current |
+| [3663](3663-two-more-corners-of-trigrams.md) | Two more corners of trigrams | current |
+| [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | current |
+| [3671](3671-a-dropped-column-shifted-a-views-row.md) | A dropped column shifted a view's row | current |
+| [3672](3672-three-needless-or-misleading-errors.md) | Three needless or misleading errors | current |
