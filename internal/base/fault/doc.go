@@ -58,7 +58,7 @@
 //     5 s.
 //   - expr.other-machine: Its arithmetic and its rules for time zones have another fingerprint.
 //   - catalog.any-function: It lets an index call a function whose values depend on the machine, as format version 2 did.
-//   - version.five: Set from the start: its binary supports only up to version 5. It is for the simulation, which cannot
+//   - version.last: Set from the start: its binary supports only up to the last release's version. It is for the simulation, which cannot
 //     run a release: other tests use testcluster.Options.Release.
 //   - version.next: Its binary claims to support one more format version, as after an upgrade.
 //   - change.eager-catch-up: As the owner of a build it makes a pass over the side logs before write-only, as it would

@@ -20,15 +20,16 @@ const (
 	V4 Version = 4
 	// V5 adds the revised date_part, likewise, and a job's lock timeout, detachment and scanned ranges.
 	V5 Version = 5
-	// V6 adds what test/format's golden files list beyond version 5. No release has
-	// written it yet, so every new field and method joins it.
+	// V6 adds what test/format's golden files list beyond version 5.
 	V6 Version = 6
+	// V7 adds what they list beyond version 6. No release has written it yet, so every new field and method joins it.
+	V7 Version = 7
 
 	// This binary joins a cluster, and opens a directory, of any version from Oldest to Newest. It serves
 	// only once the cluster has risen to OldestServed, so no other code need allow for an earlier one.
 	Oldest       = V3
-	OldestServed = V5
-	Newest       = V6
+	OldestServed = V6
+	Newest       = V7
 )
 
 // A Range is the versions that a binary supports, both ends included.
@@ -39,8 +40,8 @@ func Supported() Range {
 	switch {
 	case fault.On("version.next"):
 		return Range{Oldest, Newest + 1}
-	case fault.On("version.five"):
-		return Range{Oldest, V5}
+	case fault.On("version.last"):
+		return Range{Oldest, OldestServed}
 	}
 	return Range{Oldest, Newest}
 }

@@ -132,12 +132,10 @@ func (s *Schema) Superseded(ix *Index) bool {
 
 // Revision returns the format version whose functions statements, checks and defaults call (expr.Func.In).
 // It follows the cluster version once the indexes have been rebuilt for that.
-func (s *Schema) Revision() wire.Version { return max(s.revision, wire.OldestServed) }
+// The releases before wire.V6 stored none, and are all taken for wire.V5, whichever version this binary serves from.
+func (s *Schema) Revision() wire.Version { return max(s.revision, wire.V5) }
 
 // SetRevision sets Schema.Revision.
 func (e *Edit) SetRevision(revision wire.Version) {
-	if revision == wire.OldestServed {
-		revision = 0 // which a node of that version writes
-	}
 	e.next.revision, e.head = revision, true
 }

@@ -70,7 +70,7 @@ func (w *world) Launch(argv, env []string, log *os.File) (supervisor.Process, er
 	h.powerOn()
 	if w.upgrade && !h.launched {
 		env = slices.Clone(env)
-		env[slices.IndexFunc(env, func(setting string) bool { return strings.HasPrefix(setting, fault.Variable+"=") })] += ",version.five"
+		env[slices.IndexFunc(env, func(setting string) bool { return strings.HasPrefix(setting, fault.Variable+"=") })] += ",version.last"
 	}
 	h.launched = true
 	w.processes++
