@@ -6,19 +6,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"net"
 	"net/url"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"ledgerline/internal/tools/testcluster"
 )
@@ -26,8 +20,7 @@ import (
 // clientTimeout bounds one run of a client. Only a hang should reach it.
 const clientTimeout = 10 * time.Minute
 
-// postgresBin has PostgreSQL's server and its own clients.
-const postgresBin = "/usr/lib/postgresql/15/bin/"
+const postgresBin = testcluster.PostgresBin
 
 // installed returns a path in the directory that install/run fills.
 func installed(path string) string {
@@ -51,58 +44,7 @@ func startLedgerline(t *testing.T, nodes int) (*testcluster.Cluster, server) {
 // startPostgres starts an empty PostgreSQL 15 that sorts text by bytes.
 func startPostgres(t *testing.T, flags ...string) server {
 	t.Helper()
-	dir, err := os.MkdirTemp("", "postgres") // the parent of t.TempDir is closed to other users
-	must(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	attributes := &syscall.SysProcAttr{Credential: unprivileged(t, dir)}
-	initdb := exec.Command(postgresBin+"initdb", "-D", dir, "-U", "ledgerline", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
-	initdb.Dir, initdb.SysProcAttr = dir, attributes
-	if output, err := initdb.CombinedOutput(); err != nil {
-		t.Fatalf("initdb: %v\n%s", err, output)
-	}
-
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-	must(t, listener.Close())
-	postgres := exec.Command(postgresBin+"postgres", "-D", dir, "-h", "127.0.0.1", "-p", port, "-k", "", "-F", "-c", "timezone=UTC")
-	postgres.Args = append(postgres.Args, flags...)
-	postgres.Dir, postgres.SysProcAttr = dir, attributes
-	log := new(strings.Builder)
-	postgres.Stderr, postgres.WaitDelay = log, time.Second
-	must(t, postgres.Start())
-	t.Cleanup(func() {
-		_ = postgres.Process.Signal(syscall.SIGQUIT)
-		_ = postgres.Wait()
-		if t.Failed() {
-			t.Logf("the end of PostgreSQL's log:\n%s", tail(log.String()))
-		}
-	})
-
-	address := "postgres://ledgerline@127.0.0.1:" + port
-	testcluster.Eventually(t, "PostgreSQL", func() error {
-		conn, err := pgx.Connect(t.Context(), address+"/postgres")
-		if err != nil {
-			return err
-		}
-		defer conn.Close(t.Context())
-		_, err = conn.Exec(t.Context(), "CREATE DATABASE ledgerline")
-		return err
-	})
-	return server{t: t, dsn: address + "/ledgerline?sslmode=disable"}
-}
-
-// unprivileged gives a directory to the user nobody and returns that user, if the test runs as root, which PostgreSQL refuses.
-func unprivileged(t *testing.T, dir string) *syscall.Credential {
-	if os.Getuid() != 0 {
-		return nil
-	}
-	nobody, err := user.Lookup("nobody")
-	must(t, err)
-	uid, _ := strconv.Atoi(nobody.Uid)
-	gid, _ := strconv.Atoi(nobody.Gid)
-	must(t, os.Chown(dir, uid, gid))
-	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+	return server{t: t, dsn: testcluster.Postgres(t, flags...)}
 }
 
 func (s server) connect() *testcluster.Conn { return testcluster.Connect(s.t, s.dsn) }

@@ -34,11 +34,7 @@ func Release(t testing.TB, commit string) string {
 	root, err := moduleRoot()
 	check(t, err)
 	if err := runIn(root, "git", "cat-file", "-e", commit+"^{commit}"); err != nil {
-		end := t.Skipf
-		if os.Getenv(tier.Variable) != "" {
-			end = t.Fatalf
-		}
-		end("release %s cannot be built without git's history, which `git fetch --unshallow` gets: %v", commit, err)
+		lacking(t, "release %s cannot be built without git's history, which `git fetch --unshallow` gets: %v", commit, err)
 	}
 	source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
 	check(t, runIn(root, "git", "archive", "-o", archive, commit))
@@ -46,6 +42,15 @@ func Release(t testing.TB, commit string) string {
 	check(t, runIn(source, "go", "build", "-tags=faults", "-buildvcs=false", "-o", path+".new", "./cmd/ledgerline"))
 	check(t, os.Rename(path+".new", path))
 	return path
+}
+
+// lacking ends a test that needs something which this machine does not have. That fails it in the long tier, as in CI.
+func lacking(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv(tier.Variable) != "" {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
 }
 
 func runIn(dir string, argv ...string) error {
