@@ -49,7 +49,7 @@ func (b *txnBlock) readPast(ctx context.Context, at base.Timestamp) error {
 		return err
 	}
 	if r := past.Committing; r != nil {
-		return pgerr.New(pgerr.NotInPrerequisiteState, "a transaction that changes table %q was committing at that moment", r.Object.Name).
+		return pgerr.New(pgerr.NotInPrerequisiteState, "a transaction that changes table %q was committing at that moment", r.Object.Name).AsOurLimit().
 			WithHint("Take a moment %v earlier or %v later: the snapshot %d or %d.", at.Sub(r.ReservedAt), r.At.Sub(at)+1, r.ReservedAt, r.At+1)
 	}
 	b.txn.ReadPast(past.WithoutHeirs())

@@ -60,8 +60,6 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
 		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
 		{"SELECT try($$date 'y1999m01d08'$$)", "ok"},
-		{"SELECT try($$extract(julian FROM now())$$)", "ok"},
-		{"SELECT try($$'a'::text ~<~ 'b'$$)", "ok"},
 		{"SELECT try($$date 'Mon 1999.032'$$)", "caught"},
 		{"SELECT what FROM log", "STATEMENT"},
 		{"SELECT visits()", "2"},

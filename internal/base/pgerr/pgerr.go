@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"ledgerline/internal/base/wire"
 )
@@ -23,6 +22,9 @@ type Error struct {
 	Column     string `json:",omitempty"`
 	Constraint string `json:",omitempty"`
 	Position   int32  `json:",omitempty"` // in the statement's text, from 1
+
+	// Origin is not part of Wire, since only the transport knows whether its reader is new enough.
+	Origin Origin `json:"-"`
 }
 
 // ErrResultChanged refuses a prepared statement whose columns are no longer those that its client was told.
@@ -44,14 +46,7 @@ func New(code Code, format string, args ...any) *Error {
 
 // Unsupported returns the error for a feature that Ledgerline lacks.
 func Unsupported(format string, args ...any) *Error {
-	return New(FeatureNotSupported, format+unsupportedSuffix, args...)
-}
-
-const unsupportedSuffix = " is not supported"
-
-// IsUnsupported reports whether e is from Unsupported, on whatever node, rather than a 0A000 that PostgreSQL has too.
-func (e *Error) IsUnsupported() bool {
-	return e.Code == FeatureNotSupported && strings.HasSuffix(e.Message, unsupportedSuffix)
+	return New(FeatureNotSupported, format+" is not supported", args...)
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -114,10 +114,14 @@ func (t *Transport) putTimestamp(batch []byte) {
 type failure struct {
 	client *pgerr.Error // if the error is one that a client may see
 	text   string       // if not
+	origin pgerr.Origin // of client
 }
 
-func newFailure(err error) *failure {
-	if e, ok := errors.AsType[*pgerr.Error](err); ok {
+// newFailure leaves out what the peer could not read.
+func (l *link) newFailure(err error) *failure {
+	if e, ok := errors.AsType[*pgerr.Error](err); ok && l.peerVersion >= wire.V7 {
+		return &failure{client: e, origin: e.Origin}
+	} else if ok {
 		return &failure{client: e}
 	}
 	return &failure{text: err.Error()}
@@ -126,6 +130,9 @@ func newFailure(err error) *failure {
 func (f *failure) Wire(c *wire.Codec) {
 	wire.Optional(c, &f.client)
 	c.String(&f.text)
+	if c.Since(wire.V7, f.origin != pgerr.ByCode) {
+		wire.Uint(c, &f.origin)
+	}
 }
 
 func decodeFailure(message []byte) error {
@@ -134,6 +141,7 @@ func decodeFailure(message []byte) error {
 		return fmt.Errorf("%w: %w", ErrLost, err)
 	}
 	if f.client != nil {
+		f.client.Origin = f.origin
 		return f.client
 	}
 	return errors.New(f.text)

@@ -109,7 +109,7 @@ func (t *Transport) accept(socket net.Conn) error {
 		return err
 	}
 	l.SetReadDeadline(time.Time{})
-	l.peer = h.From
+	l.peer, l.peerVersion = h.From, h.Versions.Newest
 	if err := l.stallWhileCut(h.From, t.cfg.Self); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (in *inbound) answerWhenPossible(number uint64, reply wire.Message, err err
 		_, err = in.outbox.put(in.link.ctx, header{kind: kindReply, number: number}, reply)
 	}
 	if err != nil {
-		in.outbox.put(in.link.ctx, header{kind: kindFailure, number: number}, newFailure(err))
+		in.outbox.put(in.link.ctx, header{kind: kindFailure, number: number}, in.link.newFailure(err))
 	}
 }
 

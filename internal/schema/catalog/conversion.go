@@ -50,7 +50,7 @@ func (c *Conversion) eval(env *expr.Env, row []datum.Datum) (datum.Datum, error)
 }
 
 // ErrUnlikeMachines is the error of a conversion whose Machine some node is not.
-var ErrUnlikeMachines = pgerr.New(pgerr.NotInPrerequisiteState, "the column cannot be converted so while the nodes differ in their arithmetic or their rules for time zones").
+var ErrUnlikeMachines = pgerr.New(pgerr.NotInPrerequisiteState, "the column cannot be converted so while the nodes differ in their arithmetic or their rules for time zones").AsOurLimit().
 	WithHint("Compute the values with UPDATE, or drop the column's indexes first and change its type outside a block.")
 
 // CheckMachine fails if this node might convert a row differently from the others.

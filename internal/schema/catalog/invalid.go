@@ -37,7 +37,7 @@ func (f Flaw) Err(ix *Index) error {
 	if f == LostWrites {
 		return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because %s", ix.Name, f).WithHint("Rebuild it with REINDEX.")
 	}
-	return pgerr.New(pgerr.NotInPrerequisiteState, "unique index %q cannot judge this row, because %s", ix.Name, f).
+	return pgerr.New(pgerr.NotInPrerequisiteState, "unique index %q cannot judge this row, because %s", ix.Name, f).AsOurLimit().
 		WithHint("It is being rebuilt. ledgerline.jobs shows how far that has come, or why it fails.")
 }
 

@@ -141,8 +141,7 @@ func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *c
 	case isView, name.Schemaname == "" && use.privileges&^catalog.Update == catalog.Select && slices.Contains(needs.withQueries, name.Relname):
 		return nil
 	}
-	full := strings.TrimPrefix(name.Schemaname+"."+name.Relname, ".")
-	return bind.At(pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", full), name.Location)
+	return bind.At(bind.MissingRelation(name.Schemaname, name.Relname), name.Location)
 }
 
 // CheckSnapshot returns an error if a statement uses a relation at a snapshot from before the user was

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
@@ -21,7 +22,7 @@ func (u User) FindRole(schema *catalog.Schema, name string) (catalog.RoleRef, er
 		role = u.Role(schema)
 	}
 	if role == nil {
-		return catalog.RoleRef{}, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name)
+		return catalog.RoleRef{}, pgnames.Role.Missing(name, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name))
 	}
 	return role.Ref(), nil
 }

@@ -100,6 +100,8 @@ type Binder struct {
 	Level *Level
 	// Columns describes each column that NewColumn has made, by its ID.
 	Columns []ColumnInfo
+	// SystemRelations has those that the statement has read so far: see MissingColumn.
+	SystemRelations []SystemRelation
 	// NeedsLiterals is set if the statement could mean something else with literals in place of its
 	// parameters. A parameter has one type wherever it is read, and equals no other expression.
 	NeedsLiterals bool
@@ -279,9 +281,9 @@ func (b *Binder) checkVersion(t datum.Type, f *expr.Func) error {
 	switch {
 	case b.Version == 0:
 	case t.Since() > b.Version:
-		return pgerr.New(pgerr.NotInPrerequisiteState, format, "the type "+t.String())
+		return pgerr.New(pgerr.NotInPrerequisiteState, format, "the type "+t.String()).AsOurLimit()
 	case f != nil && f.Since > b.Version:
-		return pgerr.New(pgerr.NotInPrerequisiteState, format, f.Name)
+		return pgerr.New(pgerr.NotInPrerequisiteState, format, f.Name).AsOurLimit()
 	}
 	return nil
 }

@@ -99,7 +99,7 @@ func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.
 	case e.Type == t || e.Type.Base() == t && place != expr.Explicit:
 		return e, nil
 	case expr.CoercionOf(e.Type, t) > place:
-		return nil, pgerr.New(pgerr.CannotCoerce, "cannot cast type %s to %s", e.Type.Base(), t.Base())
+		return nil, missingCast(e.Type, t)
 	}
 	if t.Elem().IsString() {
 		e = b.styled(e)

@@ -46,7 +46,7 @@ func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr
 	left, right = b.refresh(left), b.refresh(right)
 	l, r, ok := comparedAs(left.Type, right.Type)
 	if !ok {
-		return nil, nil, unresolved(op.Symbol(), []datum.Type{left.Type, right.Type}, false)
+		return nil, nil, b.unresolved(op.Symbol(), []datum.Type{left.Type, right.Type}, false)
 	}
 	if err := b.RefuseRecords("a comparison", left, right); err != nil {
 		return nil, nil, err
@@ -235,7 +235,7 @@ func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, 
 	}
 	l, r, ok := comparedAs(value.Type, array.Type.Elem())
 	if !ok || r.Array {
-		return nil, unresolved(symbol, []datum.Type{value.Type, array.Type.Elem()}, false)
+		return nil, s.unresolved(symbol, []datum.Type{value.Type, array.Type.Elem()}, false)
 	}
 	if l.Is(datum.Cidr) && (mayHaveHostBits(value, l) || mayHaveHostBits(s.refresh(array), r.ArrayOf())) {
 		l, r = datum.Inet.Type(), datum.Inet.Type()

@@ -33,6 +33,10 @@ func (s clauseBinder) arguments(function string, nodes []*pg.Node) (args []*expr
 		case err != nil:
 			return nil, err
 		case args[i] != nil:
+		case function == "row_to_json" && i > 0:
+			if args[i], err = s.bind(n); err != nil {
+				return nil, err
+			}
 		default:
 			if args[i], err = s.recordAsJSON(function, n); err != nil {
 				return nil, err
@@ -48,7 +52,7 @@ func (s clauseBinder) recordAsJSON(function string, n *pg.Node) (*expr.Expr, err
 	case err == nil && s.FieldsOf(e) != nil:
 		return s.objectOf(e)
 	case err == nil && function == "row_to_json":
-		return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row").WithDetail(MayLackForm)
+		return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row")
 	default:
 		return e, err
 	}

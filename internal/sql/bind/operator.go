@@ -54,9 +54,6 @@ func negateIf(negate bool, e *expr.Expr) *expr.Expr {
 }
 
 func (s clauseBinder) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, error) {
-	if symbol == "@?" {
-		return nil, pgerr.Unsupported("the operator @? of jsonpath")
-	}
 	nodes := []*pg.Node{n.Lexpr, n.Rexpr}
 	if n.Lexpr == nil {
 		nodes = nodes[1:]

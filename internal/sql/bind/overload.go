@@ -3,7 +3,6 @@ package bind
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
@@ -164,11 +163,7 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	}
 	best := resolve(overloads, types)
 	if len(best) != 1 {
-		err := unresolved(name, types, len(best) > 1)
-		if len(best) == 0 && len(overloads) > 0 {
-			err = pgerr.From(err).WithDetail(MayLackForm)
-		}
-		return nil, err
+		return nil, b.unresolved(name, types, len(best) > 1)
 	}
 	if !slices.Contains(takesRecords, name) || slices.ContainsFunc(types, func(t datum.Type) bool { return t.Array && name == "||" }) {
 		if err := b.RefuseRecords(name, args...); err != nil {
@@ -197,26 +192,6 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	var err error
 	e.Type, err = b.typeWithBounds(e, types)
 	return e, cmp.Or(err, b.checkVersion(e.Type, f))
-}
-
-// MayLackForm is the detail of the error for a call of a built-in function or operator that fits none of its overloads.
-const MayLackForm = "PostgreSQL may have this form of it, which is not supported."
-
-// unresolved returns the error for a call that fits no overload, or several.
-func unresolved(name string, args []datum.Type, ambiguous bool) error {
-	names := make([]string, len(args))
-	for i, t := range args {
-		names[i] = t.Base().String()
-	}
-	code, problem := pgerr.UndefinedFunction, "does not exist"
-	if ambiguous {
-		code, problem = pgerr.AmbiguousFunction, "is not unique"
-	}
-	err := pgerr.New(code, "function %s(%s) %s", name, strings.Join(names, ", "), problem)
-	if len(args) > 0 && expr.IsOperator(name) {
-		err = pgerr.New(code, "operator %s: %s", problem, strings.Join(slices.Insert(names, len(names)-1, name), " "))
-	}
-	return err.WithHint("You might need to add explicit type casts.")
 }
 
 // substringSimilar binds the form of three strings, which PostgreSQL prefers. An earlier release took a

@@ -174,12 +174,10 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 	}
 	best := resolve(signatures, typesOf(args))
 	if len(best) != 1 || slices.ContainsFunc(signatures, func(f *expr.Func) bool { return f != best[0] && slices.Equal(f.Args, best[0].Args) }) {
-		err := unresolved(name, typesOf(args), len(best) > 0)
-		mayBeBuiltIn := len(others) > 0 || len(n.Funcname) == 1 && absentFunctions.MatchString(name)
-		if len(best) == 0 && mayBeBuiltIn && n != b.Procedure {
-			err = pgerr.From(err).WithDetail(MayLackForm)
+		if len(best) > 0 || n == b.Procedure {
+			return nil, nil, undefinedCall(name, typesOf(args), len(best) > 0)
 		}
-		return nil, nil, err
+		return nil, nil, b.unresolved(name, typesOf(args), false)
 	}
 	c, isRoutine := candidates[best[0]]
 	switch {

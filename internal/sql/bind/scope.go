@@ -155,7 +155,7 @@ func (s clauseBinder) column(ref *pg.ColumnRef) (*expr.Expr, error) {
 		if found, err := relation.lookUp(name, true, s.Meter); found != nil || err != nil {
 			return found, err
 		}
-		return nil, missingColumn(name, pgerr.New(pgerr.UndefinedColumn, "column %s.%s does not exist", relation[0].Name, name))
+		return nil, s.MissingColumn(name, pgerr.New(pgerr.UndefinedColumn, "column %s.%s does not exist", relation[0].Name, name))
 	}
 	namesRelation := isStar(ref)
 	for scope := range s.scopes {
@@ -172,7 +172,7 @@ func (s clauseBinder) column(ref *pg.ColumnRef) (*expr.Expr, error) {
 	if namesRelation {
 		return nil, errWholeRow
 	}
-	return nil, missingColumn(name, pgerr.New(pgerr.UndefinedColumn, `column "%s" does not exist`, name))
+	return nil, s.MissingColumn(name, pgerr.New(pgerr.UndefinedColumn, `column "%s" does not exist`, name))
 }
 
 // lookUp returns the column with a name, or nil.

@@ -1,8 +1,6 @@
 package bind
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
@@ -25,7 +23,7 @@ func (b *Binder) coerceToReg(e *expr.Expr, t datum.Type, place expr.Coercion) (_
 	case e.Type.Is(datum.Unknown):
 		e, err = b.resolveUnknown(e, t)
 	case expr.CoercionOf(e.Type, t) > place:
-		err = pgerr.New(pgerr.CannotCoerce, "cannot cast type %s to %s", e.Type.Base(), t)
+		err = missingCast(e.Type, t)
 	case e.Type != t:
 		e = &expr.Expr{Op: expr.Cast, Type: t, Args: []*expr.Expr{e}}
 	}
@@ -47,14 +45,6 @@ func (b *Binder) lookUpReg(e *expr.Expr) *expr.Expr {
 	call := expr.NewCall(b.Functions[LookUpReg][0], e)
 	call.Type = e.Type
 	return call
-}
-
-// missingColumn tells a user who names one of PostgreSQL's system columns that it is unsupported, and not misspelt.
-func missingColumn(name string, err error) error {
-	if slices.Contains([]string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}, name) {
-		return pgerr.Unsupported("the system column %s", name)
-	}
-	return err
 }
 
 // withoutAlias returns oid for an alias of it, since that is how they are compared.

@@ -26,9 +26,6 @@ func (b *Binder) withSearchConfig(name string, args []*expr.Expr) (*expr.Expr, e
 // prepareMatch turns a text on the left of @@ into a tsvector, and then one on its right into a tsquery.
 func (b *Binder) prepareMatch(args []*expr.Expr) (err error) {
 	left, right := b.refresh(args[0]), b.refresh(args[1])
-	if left.Type.Is(datum.JSONB) {
-		return pgerr.Unsupported("the operator @@ of jsonpath")
-	}
 	if !mayBeText(left) || left.Type.Is(datum.Unknown) && !mayBeText(right) {
 		return nil
 	}

@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"regexp"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
@@ -18,7 +20,7 @@ var similarityOperators = map[string]struct {
 }
 
 // trigramNames are the operators and classes that a dump qualifies, since PostgreSQL puts pg_trgm into the schema public.
-var trigramNames = anyOf(`<{0,2}% %>>? <{1,3}-> <->>>? gi(n|st)_trgm_ops`)
+var trigramNames = regexp.MustCompile(`^(<{0,2}%|%>>?|<{1,3}->|<->>>?|gi(n|st)_trgm_ops)$`)
 
 func (b *Binder) noteTrigramOperator(n *pg.A_Expr) {
 	if b.OnTrigramOperator != nil {

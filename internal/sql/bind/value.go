@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -99,7 +100,7 @@ func (b *Binder) typeName(n *pg.TypeName) (datum.Type, error) {
 	switch {
 	case !ok && b.Routines.RowType(n) != nil:
 		return t, pgerr.Unsupported("the composite type %s in a table, a view or an array", name)
-	case t.Enum == nil && absentTypes.MatchString(name):
+	case !ok && pgnames.Type.Has(name):
 		return t, pgerr.Unsupported("the type %s", name)
 	case !ok || t.OID() == 0:
 		return t, pgerr.New(pgerr.UndefinedObject, `type "%s" does not exist`, name)

@@ -239,7 +239,7 @@ func (c *Context) withChildren(tables []*catalog.Table, cascade bool) ([]*catalo
 				c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "truncate cascades to table %q", r.Child.Name))
 				tables = append(tables, c.Schema().TableByID(r.Child.ID))
 			default:
-				return nil, pgerr.New(pgerr.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
+				return nil, pgerr.New(pgerr.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").AsInPostgres().
 					WithDetail("Table %q references %q.", r.Child.Name, tables[i].Name).
 					WithHint("Truncate table %q at the same time, or use TRUNCATE ... CASCADE.", r.Child.Name)
 			}

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
@@ -91,7 +92,7 @@ func (c *Context) touchNamed(query *pg.Node) (err error) {
 
 // mayBeBuiltIn reports whether a regclass may be a system relation, an OID, or "-" for none.
 func (c *Context) mayBeBuiltIn(name string) bool {
-	return strings.HasPrefix(name, "pg_") || strings.Trim(name, "-0123456789") == "" ||
+	return pgnames.Relation.Has(name) || strings.Trim(name, "-0123456789") == "" ||
 		c.System.Queries["information_schema."+name] != nil || c.System.Views["information_schema."+name] != nil
 }
 

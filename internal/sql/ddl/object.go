@@ -106,7 +106,7 @@ func (c *Context) dropIfBroken(view *catalog.Table, cascade bool) (bool, error) 
 			case t.Columns[slot].Dropped:
 				lost = "column " + binding.Columns[slot] + " of table " + t.Name
 			case !t.Columns[slot].Type.Same(read) || c.Alteration != nil && c.Alteration.Target == t && c.Alteration.Converts(slot):
-				return false, pgerr.New(pgerr.FeatureNotSupported, "cannot alter type of a column used by a view or rule").WithDetail("View %s depends on it.", view.Name)
+				return false, pgerr.New(pgerr.FeatureNotSupported, "cannot alter type of a column used by a view or rule").AsInPostgres().WithDetail("View %s depends on it.", view.Name)
 			}
 		}
 		if lost == "" && slices.Contains(c.altered, binding.ID) {

@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 )
@@ -14,7 +15,7 @@ func (c *Context) owner(spec *pg.RoleSpec) (uint32, error) {
 	if name := access.RoleName(spec, c.User); name != c.User.Name {
 		role = c.Schema().Role(name)
 		if role == nil || name == catalog.Everyone {
-			return 0, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name)
+			return 0, pgnames.Role.Missing(name, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name))
 		}
 	}
 	if own := c.User.Role(c.Schema()); !own.Superuser && !c.Schema().IsMember(own, role.ID) {

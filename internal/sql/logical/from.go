@@ -121,6 +121,9 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 		}
 		schema = relation.Schema
 		result, err = b.virtual(relation)
+		if relation.System {
+			b.noteSystemRelation(item.RangeVar, result)
+		}
 		hasTableOID, isView = relation.Source != nil && relation.Source.OID != 0, relation.Source == nil
 	case *pg.Node_RangeSubselect:
 		if !item.RangeSubselect.Lateral {
@@ -154,6 +157,14 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	s.scope[0].Scalar = n.GetRangeFunction() != nil && len(result.Columns) == 1
 	s.items[0].derived = slices.ContainsFunc(b.Uses[uses:], func(u Use) bool { return u.Table != nil })
 	return s, err
+}
+
+func (b *Builder) noteSystemRelation(name *pg.RangeVar, result Result) {
+	noted := bind.SystemRelation{Name: bind.SystemName(name.Schemaname, name.Relname)}
+	for _, column := range result.Columns {
+		noted.Columns = append(noted.Columns, column.Name)
+	}
+	b.binder.SystemRelations = append(b.binder.SystemRelations, noted)
 }
 
 // virtual builds a view or a virtual table.
@@ -343,8 +354,8 @@ func (b *Builder) mergeColumns(kind JoinKind, using []string, left, right []bind
 			return whole, nil, pgerr.New(pgerr.DuplicateColumn, "column name %q appears more than once in USING clause", name)
 		}
 		pair := make([]*expr.Expr, 2)
-		if pair[0], err = usingColumn(left, name, "left"); err == nil {
-			pair[1], err = usingColumn(right, name, "right")
+		if pair[0], err = b.usingColumn(left, name, "left"); err == nil {
+			pair[1], err = b.usingColumn(right, name, "right")
 		}
 		if err != nil {
 			return whole, nil, err
@@ -381,7 +392,7 @@ func (b *Builder) merge(kind JoinKind, pair []*expr.Expr) (*expr.Expr, error) {
 	return pair[0], nil
 }
 
-func usingColumn(columns []bind.Column, name, side string) (found *expr.Expr, err error) {
+func (b *Builder) usingColumn(columns []bind.Column, name, side string) (found *expr.Expr, err error) {
 	for _, column := range columns {
 		if column.Name != name {
 			continue
@@ -392,7 +403,7 @@ func usingColumn(columns []bind.Column, name, side string) (found *expr.Expr, er
 		found = column.Expr()
 	}
 	if found == nil {
-		return nil, pgerr.New(pgerr.UndefinedColumn, "column %q specified in USING clause does not exist in %s table", name, side)
+		return nil, b.binder.MissingColumn(name, pgerr.New(pgerr.UndefinedColumn, "column %q specified in USING clause does not exist in %s table", name, side))
 	}
 	return found, nil
 }

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/value/datum"
@@ -285,6 +286,9 @@ func CheckOperatorClass(class string, t datum.Type) error {
 	case class == "array_ops" && t.Array, class == "enum_ops" && t.Is(datum.Enum):
 		return nil
 	case !known || typeName == class && !strings.HasSuffix(class, "_ops") || isPattern && !kind.Type().IsString():
+		if pgnames.OperatorClass.Lists(class, "btree") {
+			return pgerr.Unsupported("the operator class %s", class)
+		}
 		return pgerr.New(pgerr.UndefinedObject, `operator class "%s" does not exist for access method "btree"`, class)
 	case !t.Is(kind) && !(isText(t) && kind.Type().IsString()) && !(t.Is(datum.Cidr) && kind == datum.Inet):
 		return pgerr.New(pgerr.DatatypeMismatch, `operator class "%s" does not accept data type %s`, class, t.Base())

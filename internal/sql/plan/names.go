@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"iter"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -57,8 +56,7 @@ func (o Options) Table(schema *catalog.Schema, name *pg.RangeVar) (*catalog.Tabl
 	if schema.Has(found) && schema.Enum(found) == nil {
 		return nil, bind.At(pgerr.New(pgerr.WrongObjectType, "%q is not a table", name.Relname), name.Location)
 	}
-	full := strings.TrimLeft(name.Catalogname+"."+name.Schemaname+"."+name.Relname, ".")
-	return nil, bind.At(pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", full), name.Location)
+	return nil, bind.At(bind.MissingRelation(name.Catalogname, name.Schemaname, name.Relname), name.Location)
 }
 
 // Relation implements logical.Catalog. It is the one place where a name in a query becomes a relation.

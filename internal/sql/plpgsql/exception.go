@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -47,48 +46,8 @@ func (s *statement) handles(code pgerr.Code, err error) bool {
 }
 
 // isOurLimit reports whether PostgreSQL might well have succeeded where err has come. A handler for OTHERS
-// would then skip work that its author counts on, so only one that names the condition gets it.
-func isOurLimit(err error) bool {
-	if errors.Is(err, ErrRaised) {
-		return false
-	}
-	failure := pgerr.From(err)
-	says := func(words string) bool { return strings.Contains(failure.Message, words) }
-	switch class := failure.Code[:2] + "000"; {
-	case class == pgerr.InsufficientResources, class == pgerr.ProgramLimitExceeded:
-		return !slices.ContainsFunc(sharedLimits, says)
-	case failure.Code == pgerr.NotInPrerequisiteState, failure.Code == pgerr.InsufficientPrivilege:
-		return slices.ContainsFunc(ownRefusals, says)
-	case failure.Code == pgerr.UndefinedFunction:
-		return failure.Detail == bind.MayLackForm
-	case failure.Code == pgerr.InvalidRegularExpression:
-		return says("regular expression is too complex")
-	case failure.Code == pgerr.UndefinedObject:
-		return says("text search configuration")
-	case failure.Code == pgerr.UndefinedTable:
-		return systemRelation.MatchString(failure.Message)
-	default: // locks are taken in another order here, and schema changes hold objects in other ways
-		return failure.IsUnsupported() || failure.Code == pgerr.DeadlockDetected || failure.Code == pgerr.ObjectInUse
-	}
-}
-
-// These errors are the exceptions to their codes. They are known by their words, since nothing else comes with one from another node.
-var (
-	// sharedLimits are bad input to PostgreSQL too.
-	sharedLimits = []string{"requested character not valid for encoding", "word is too long"}
-	// systemRelation matches what PostgreSQL comes with. The prefix alone does not tell: users have pg_temp.x and pg_payments.
-	systemRelation = regexp.MustCompile(`relation "(pg_catalog\.|information_schema\.|pg_(` + strings.Join(strings.Fields(`
-		aggregate am amop amproc attrdef attribute auth_members authid available_extension(s|_versions) backend_memory_contexts buffercache
-		cast class collation config constraint conversion cursors database db_role_setting default_acl depend description enum event_trigger
-		extension file_settings foreign_(data_wrapper|server|table) group hba_file_rules ident_file_mappings index indexes inherits init_privs
-		language largeobject(_metadata)? locks matviews namespace opclass operator opfamily parameter_acl partitioned_table policies policy
-		prepared_(statements|xacts) proc publication(_namespace|_rel|_tables)? range replication_(origin|origin_status|slots) rewrite roles
-		rules seclabels? sequences? settings shadow shdepend shdescription shmem_allocations shseclabel stat(io)?_\w+ statistic(_ext|_ext_data)?
-		stats(_ext|_ext_exprs)? subscription(_rel)? tables tablespace timezone_(abbrevs|names) transform trigger
-		ts_(config|config_map|dict|parser|template) type user user_mappings? views`), "|") + `)")`)
-	// ownRefusals are for states that only a cluster can be in.
-	ownRefusals = []string{"every node has been upgraded", "cannot judge this row", "while the nodes differ", "was committing at that moment"}
-)
+// would then skip work that its author counts on, so only one that names the condition gets the error.
+func isOurLimit(err error) bool { return !errors.Is(err, ErrRaised) && pgerr.From(err).IsOurLimit() }
 
 // A placedError is an error with its context. Callers that know the original by its identity still find it.
 type placedError struct {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 )
@@ -85,7 +86,7 @@ func init() {
 func Defaults() *Values { return defaults }
 
 func unrecognized(name string) error {
-	return pgerr.New(pgerr.UndefinedObject, "unrecognized configuration parameter %q", name)
+	return pgnames.Setting.Missing(strings.ToLower(name), pgerr.New(pgerr.UndefinedObject, "unrecognized configuration parameter %q", name))
 }
 
 // isCustom reports whether name is one of the client's own, such as myapp.tenant.

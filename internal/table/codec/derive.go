@@ -215,7 +215,7 @@ func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []b
 
 func (x *Index) checkMachine() error {
 	if x.Machine != 0 && !x.Published && x.Machine != expr.Machine() {
-		return pgerr.New(pgerr.NotInPrerequisiteState, "index %q cannot be rebuilt while the nodes differ in their arithmetic or their rules for time zones", x.Name)
+		return pgerr.New(pgerr.NotInPrerequisiteState, "index %q cannot be rebuilt while the nodes differ in their arithmetic or their rules for time zones", x.Name).AsOurLimit()
 	}
 	if x.table.source != nil {
 		return x.table.source.Alteration.CheckMachine()

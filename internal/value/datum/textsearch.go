@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/value/datum/lexeme"
 )
 
@@ -33,7 +34,7 @@ func parseSearchConfig(text string) (Datum, error) {
 			return NewText(config.Name), nil
 		}
 	}
-	return Null, pgerr.New(pgerr.UndefinedObject, `text search configuration "%s" does not exist`, text).
+	return Null, pgnames.SearchConfig.Missing(name, pgerr.New(pgerr.UndefinedObject, `text search configuration "%s" does not exist`, text)).
 		WithHint(`There are "english", and "simple" for any language.`)
 }
 

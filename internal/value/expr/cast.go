@@ -240,7 +240,7 @@ func toInt(d datum.Datum, from, to datum.Kind) (int64, error) {
 		f := math.RoundToEven(d.Float())
 		n, fits = int64(f), f >= math.MinInt64 && f < math.MaxInt64
 	case from == datum.Numeric && !d.Numeric().Finite():
-		return 0, pgerr.New(pgerr.FeatureNotSupported, "cannot convert %s to %s", d.Numeric(), to.Type())
+		return 0, pgerr.New(pgerr.FeatureNotSupported, "cannot convert %s to %s", d.Numeric(), to.Type()).AsInPostgres()
 	case from == datum.Numeric:
 		n, fits = d.Numeric().Int64()
 	case from == datum.OID && to == datum.Int4:

@@ -35,7 +35,7 @@ var (
 
 	groupReference = regexp.MustCompile(`\\[1-9]`)
 
-	// errRegexpTooComplex must stay an IsDataError. A handler for OTHERS knows by its words that it is our limit.
+	// errRegexpTooComplex must stay an IsDataError. Unlike the other errors of its code, it is not AsInPostgres.
 	errRegexpTooComplex = pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: regular expression is too complex")
 )
 

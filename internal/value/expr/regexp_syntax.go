@@ -39,7 +39,7 @@ var (
 )
 
 func invalidRegexp(problem any) error {
-	return pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: %s", problem)
+	return pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: %s", problem).AsInPostgres()
 }
 
 func unsupportedInRegexp(what string) error {

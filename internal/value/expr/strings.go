@@ -252,7 +252,7 @@ func chr(n int64) (string, error) {
 	case n < 0:
 		return "", pgerr.New(pgerr.InvalidParameterValue, "character number must be positive")
 	case n == 0 || !utf8.ValidRune(rune(n)):
-		return "", pgerr.New(pgerr.ProgramLimitExceeded, "requested character not valid for encoding: %d", n)
+		return "", pgerr.New(pgerr.ProgramLimitExceeded, "requested character not valid for encoding: %d", n).AsInPostgres()
 	}
 	return string(rune(n)), nil
 }

@@ -2,11 +2,14 @@ package expr
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/datum/datetime"
@@ -173,9 +176,10 @@ func atOffset(shift func(int64, *time.Location) (int64, error)) evalFunc {
 
 func unitError(a *Args) error {
 	if datetime.ParseField(a.At(0).Text()) == datetime.NoField {
-		return pgerr.New(pgerr.InvalidParameterValue, `unit "%s" not recognized for type %s`, a.At(0).Text(), a.Type(1).Base())
+		significant := fmt.Sprintf("%.10s", strings.ToLower(a.At(0).Text())) // PostgreSQL reads no more
+		return pgnames.Unit.Missing(significant, pgerr.New(pgerr.InvalidParameterValue, `unit "%s" not recognized for type %s`, a.At(0).Text(), a.Type(1).Base()))
 	}
-	return pgerr.New(pgerr.FeatureNotSupported, `unit "%s" not supported for type %s`, a.At(0).Text(), a.Type(1).Base())
+	return pgerr.New(pgerr.FeatureNotSupported, `unit "%s" not supported for type %s`, a.At(0).Text(), a.Type(1).Base()).AsInPostgres()
 }
 
 func truncate(a *Args, zone *time.Location) (datum.Datum, error) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
@@ -52,7 +53,7 @@ func (s *snapshot) relationNamed(text string) (*relation, error) {
 			return r, nil
 		}
 	}
-	return nil, pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", strings.Join(parts, "."))
+	return nil, bind.MissingRelation(parts...)
 }
 
 func (s *snapshot) typeNamed(text string) (uint32, error) {
@@ -71,7 +72,19 @@ func (s *snapshot) typeNamed(text string) (uint32, error) {
 			}
 		}
 	}
-	return 0, pgerr.New(pgerr.UndefinedObject, "type %q does not exist", bind.BuiltinName(name.Names))
+	if slices.ContainsFunc(candidates, s.hasRowType) {
+		return 0, errRowType
+	}
+	builtin := bind.BuiltinName(name.Names)
+	return 0, pgnames.Type.Missing(builtin, pgerr.New(pgerr.UndefinedObject, "type %q does not exist", builtin))
+}
+
+var errRowType = pgerr.Unsupported("the type of a table's rows as a regtype")
+
+// hasRowType reports whether a user's relation has a name, which in PostgreSQL is then also that of a type.
+func (s *snapshot) hasRowType(name qualifiedName) bool {
+	r := s.byName[name]
+	return r != nil && r.table != nil && r.index == nil && r.sequence == nil
 }
 
 // isHiddenArray reports whether an enum has the name of an array type. PostgreSQL would have renamed the array.
@@ -121,7 +134,7 @@ func (s *snapshot) oidNamed(kind datum.Kind, text string) (uint32, error) {
 }
 
 func missingRole(name string) error {
-	return pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name)
+	return pgnames.Role.Missing(name, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name))
 }
 
 // nameOfOID is the inverse of oidNamed. It returns "" if there is no such object.
@@ -205,7 +218,7 @@ func lookUp(c call) (any, error) {
 func toReg(kind datum.Kind) func(call) (any, error) {
 	return func(c call) (any, error) {
 		value, err := c.complete(kind, datum.NewReg(0, c.text(0)))
-		if err != nil && err != syntax.ErrInvalidName && !pgerr.Is(err, pgerr.SyntaxError) || value == datum.NewReg(0, "") && err == nil {
+		if err != nil && err != syntax.ErrInvalidName && err != errRowType && !pgerr.Is(err, pgerr.SyntaxError) || value == datum.NewReg(0, "") && err == nil {
 			return nil, nil
 		}
 		return value, err

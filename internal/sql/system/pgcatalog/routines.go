@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -362,7 +363,8 @@ func (s *snapshot) routineNamed(parts []string, text string) (uint32, error) {
 	}
 	switch {
 	case len(found) == 0:
-		return 0, cmp.Or(err, error(pgerr.New(pgerr.UndefinedFunction, "function %q does not exist", text)))
+		undefined := pgerr.New(pgerr.UndefinedFunction, "function %q does not exist", text)
+		return 0, cmp.Or(err, error(pgnames.Function.Missing(strings.TrimPrefix(strings.Join(parts, "."), "pg_catalog."), undefined)))
 	case len(found) > 1 && !hasTypes:
 		return 0, pgerr.New(pgerr.AmbiguousFunction, "more than one function named %q", text)
 	}

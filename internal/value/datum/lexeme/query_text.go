@@ -98,7 +98,7 @@ func (p *queryParser) term() *Query {
 	if p.normalize != nil {
 		return p.normalize(q)
 	} else if len(q.Text) > MaxBytes {
-		p.fail(pgerr.New(pgerr.ProgramLimitExceeded, "word is too long in tsquery"))
+		p.fail(pgerr.New(pgerr.ProgramLimitExceeded, "word is too long in tsquery").AsInPostgres())
 	}
 	return &q
 }

@@ -98,7 +98,7 @@ func NewVector(words []Word, maxPositions int) (Vector, error) {
 	for i, word := range words {
 		if i == 0 || word.Text != words[i-1].Text {
 			if len(word.Text) > MaxBytes {
-				return "", pgerr.New(pgerr.ProgramLimitExceeded, "word is too long (%d bytes, max %d bytes)", len(word.Text), MaxBytes)
+				return "", pgerr.New(pgerr.ProgramLimitExceeded, "word is too long (%d bytes, max %d bytes)", len(word.Text), MaxBytes).AsInPostgres()
 			}
 			out = append(append(out, word.Text...), 0, 0, 0)
 			lexemes, size, countAt, count, last = lexemes+1, size+len(word.Text), len(out)-2, 0, 0

@@ -1,0 +1,104 @@
+package bind
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// This file has the errors of failed lookups. Package pgnames says which of those are missing features.
+
+// CatalogName spells a type as package pgnames does.
+func CatalogName(t datum.Type) string {
+	name := t.Kind.String()
+	switch {
+	case t.IsVector():
+		return t.String()
+	case t.Enum != nil:
+		name = pgnames.EnumPrefix + strconv.Itoa(int(t.Enum.ID))
+	}
+	if t.Array {
+		name += "[]"
+	}
+	return name
+}
+
+// unresolved returns the error for a call of a built-in function or an operator that fits no overload, or several.
+func (b *Binder) unresolved(name string, args []datum.Type, ambiguous bool) error {
+	kind, spelled := pgnames.Function, make([]string, len(args))
+	if expr.IsOperator(name) {
+		kind = pgnames.Operator
+	}
+	for i, t := range args {
+		spelled[i] = CatalogName(t)
+	}
+	fitting := slices.DeleteFunc(slices.Clone(kind.Named(name)), func(e pgnames.Entry) bool { return !e.Accepts(spelled) })
+	// A type's name also serves as a function that casts to the type.
+	isCast := len(args) == 1 && pgnames.Type.Has(name) && (args[0].Is(datum.Unknown) || args[0].IsString())
+	isExact := func(e pgnames.Entry) bool { return slices.Equal(e.Words, spelled) }
+	if !ambiguous && (len(fitting) > 0 || isCast) || slices.ContainsFunc(fitting, isExact) {
+		return pgerr.Unsupported("the %s %s", kind, signature(name, args))
+	}
+	return undefinedCall(name, args, ambiguous)
+}
+
+// undefinedCall returns PostgreSQL's error for a call that fits no overload, or several.
+func undefinedCall(name string, args []datum.Type, ambiguous bool) *pgerr.Error {
+	code, problem := pgerr.UndefinedFunction, "does not exist"
+	if ambiguous {
+		code, problem = pgerr.AmbiguousFunction, "is not unique"
+	}
+	err := pgerr.New(code, "function %s %s", signature(name, args), problem)
+	if len(args) > 0 && expr.IsOperator(name) {
+		err = pgerr.New(code, "operator %s: %s", problem, signature(name, args))
+	}
+	return err.WithHint("You might need to add explicit type casts.")
+}
+
+// signature prints a call with types in place of its arguments.
+func signature(name string, args []datum.Type) string {
+	names := make([]string, len(args))
+	for i, t := range args {
+		names[i] = t.Base().String()
+	}
+	if len(args) > 0 && expr.IsOperator(name) {
+		return strings.Join(slices.Insert(names, len(names)-1, name), " ")
+	}
+	return name + "(" + strings.Join(names, ", ") + ")"
+}
+
+func missingCast(from, to datum.Type) error {
+	if pgnames.HasCast(CatalogName(from), CatalogName(to)) && expr.CoercionOf(from, to) > expr.Explicit {
+		return pgerr.Unsupported("a cast from %s to %s", from.Base(), to.Base())
+	}
+	return pgerr.New(pgerr.CannotCoerce, "cannot cast type %s to %s", from.Base(), to.Base())
+}
+
+// MissingRelation returns the error for the name of no relation. Its last part is the relation's own.
+func MissingRelation(parts ...string) *pgerr.Error {
+	parts = append([]string{""}, parts...)
+	undefined := pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", strings.TrimLeft(strings.Join(parts, "."), "."))
+	return pgnames.Relation.Missing(SystemName(parts[len(parts)-2], parts[len(parts)-1]), undefined)
+}
+
+// A SystemRelation is one of PostgreSQL's that a statement reads, with the columns that it has here.
+type SystemRelation struct {
+	Name    string // see SystemName
+	Columns []string
+}
+
+// MissingColumn returns the error for the name of no column. That is undefined, unless PostgreSQL could have
+// found the name. A star can pass a system relation's column on to any query of the statement.
+func (b *Binder) MissingColumn(name string, undefined *pgerr.Error) *pgerr.Error {
+	for _, r := range b.SystemRelations {
+		if pgnames.Relation.Lists(r.Name, name) && !slices.Contains(r.Columns, name) {
+			return pgerr.Unsupported("the column %s of %s", name, r.Name)
+		}
+	}
+	return pgnames.SystemColumn.Missing(name, undefined)
+}
