@@ -1,6 +1,6 @@
 # OTHERS caught a missing overload
 
-Status: current.
+Status: superseded by [4300](4300-one-table-of-postgresqls-names.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check. A trigger called `to_timestamp(text, format)` under `WHEN OTHERS`, and the insert was acknowledged without the trigger's row.

@@ -106,7 +106,8 @@ func usesOfNames() (right, misspelt []string) {
 	for _, kind := range []pgnames.Kind{pgnames.Function, pgnames.Operator} {
 		for _, e := range kind.All() {
 			right = append(right, callOf(kind, e.Name, e.Words))
-			if types := ordinary(e.Words); kind == pgnames.Function {
+			types := ordinary(e.Words)
+			if kind == pgnames.Function {
 				misspelt = append(misspelt, callOf(kind, misspell(e.Name), types))
 			} else {
 				misspelt = append(misspelt, callOf(kind, "#"+e.Name+"#", types))
@@ -120,7 +121,8 @@ func usesOfNames() (right, misspelt []string) {
 // ordinary replaces each type that is not among the commonTypes, since its own error would come first.
 func ordinary(words []string) (types []string) {
 	for _, word := range words {
-		if word = strings.TrimRight(word, ".?"); !slices.Contains(commonTypes, word) {
+		word = strings.TrimRight(word, ".?")
+		if !slices.Contains(commonTypes, word) {
 			word = pgnames.Unknown
 		}
 		types = append(types, word)

@@ -46,25 +46,28 @@ type Entry struct {
 //go:embed names.txt
 var lines string
 
-// table is built when it is first needed, so that a process whose lookups all succeed pays nothing.
-var table = sync.OnceValue(func() map[Kind]map[string][]Entry {
-	all := map[Kind]map[string][]Entry{}
-	for line := range strings.Lines(lines) {
-		if strings.HasPrefix(line, "#") {
-			continue
-		}
-		fields := strings.Fields(line)
-		kind, entry := Kind(fields[0]), Entry{fields[1], strings.TrimPrefix(fields[2], "-"), fields[3:]}
-		if all[kind] == nil {
-			all[kind] = map[string][]Entry{}
-		}
-		all[kind][entry.Name] = append(all[kind][entry.Name], entry)
+// tables builds each table when it is first needed, so that a process whose lookups all succeed pays nothing.
+var tables = func() map[Kind]func() map[string][]Entry {
+	all := map[Kind]func() map[string][]Entry{}
+	for _, k := range []Kind{Function, Operator, Type, Cast, Relation, SystemColumn, OperatorClass, SearchConfig, Role, Setting, Unit} {
+		all[k] = sync.OnceValue(k.read)
 	}
 	return all
-})
+}()
+
+func (k Kind) read() map[string][]Entry {
+	byName := map[string][]Entry{}
+	for line := range strings.Lines(lines) {
+		if kind, rest, _ := strings.Cut(line, " "); Kind(kind) == k {
+			fields := strings.Fields(rest)
+			byName[fields[0]] = append(byName[fields[0]], Entry{fields[0], strings.TrimPrefix(fields[1], "-"), fields[2:]})
+		}
+	}
+	return byName
+}
 
 // Named returns the entries that have a name.
-func (k Kind) Named(name string) []Entry { return table()[k][name] }
+func (k Kind) Named(name string) []Entry { return tables[k]()[name] }
 
 // Has reports whether PostgreSQL has a name.
 func (k Kind) Has(name string) bool { return k.Named(name) != nil }
@@ -76,7 +79,7 @@ func (k Kind) Lists(name, word string) bool {
 
 // All returns every entry, in the order of their names.
 func (k Kind) All() (all []Entry) {
-	for _, name := range slices.Sorted(maps.Keys(table()[k])) {
+	for _, name := range slices.Sorted(maps.Keys(tables[k]())) {
 		all = append(all, k.Named(name)...)
 	}
 	return all

@@ -52,7 +52,8 @@ func (e Entry) Accepts(args []string) bool {
 	for i, arg := range args {
 		declared := strings.TrimRight(e.Words[min(i, last)], ".?")
 		shape, isCompatible := strings.CutPrefix(declared, "anycompatible")
-		switch shape = strings.TrimPrefix(shape, "any"); {
+		shape = strings.TrimPrefix(shape, "any")
+		switch {
 		case arg == Unknown && !strings.HasSuffix(declared, "range") || declared == "any":
 		case !strings.HasPrefix(declared, "any") || strings.HasSuffix(shape, "range"):
 			// An unknown argument is a range only if the parameter's type says which.

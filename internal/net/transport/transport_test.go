@@ -111,7 +111,7 @@ func TestErrorsCrossTheWire(t *testing.T) {
 	if _, err := other.Call(t.Context(), a, 2, &blob{}); !errors.Is(err, transport.ErrNotSent) || !errors.Is(err, transport.ErrNoHandler) {
 		t.Errorf("without a handler: %v", err)
 	}
-	want := pgerr.New(pgerr.UniqueViolation, "duplicate").WithDetail("of 7")
+	want := pgerr.New(pgerr.UniqueViolation, "duplicate").WithDetail("of 7").AsInPostgres()
 	other.Handle(b, func(_ context.Context, _ base.NodeID, request *blob) (*blob, error) {
 		if request.data == nil {
 			return nil, fmt.Errorf("wrapped: %w", want)

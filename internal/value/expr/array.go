@@ -93,7 +93,7 @@ func unlessEmpty(describe func(length int) datum.Datum) evalFunc {
 
 func arrayPosition(env *Env, a Args) (datum.Datum, error) {
 	position, first := int64(a.Type(0).FirstIndex()), a.or(2, datum.NewInt(0))
-	if first.IsNull() {
+	if first.IsNull() && !a.At(0).IsNull() {
 		return datum.Null, pgerr.New(pgerr.NullValueNotAllowed, "initial position must not be null")
 	}
 	for element := range a.At(0).Elements() {

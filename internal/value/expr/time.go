@@ -176,7 +176,7 @@ func atOffset(shift func(int64, *time.Location) (int64, error)) evalFunc {
 
 func unitError(a *Args) error {
 	if datetime.ParseField(a.At(0).Text()) == datetime.NoField {
-		significant := fmt.Sprintf("%.10s", strings.ToLower(a.At(0).Text())) // PostgreSQL reads no more
+		significant := strings.ToLower(fmt.Sprintf("%.10s", a.At(0).Text())) // PostgreSQL reads no more
 		return pgnames.Unit.Missing(significant, pgerr.New(pgerr.InvalidParameterValue, `unit "%s" not recognized for type %s`, a.At(0).Text(), a.Type(1).Base()))
 	}
 	return pgerr.New(pgerr.FeatureNotSupported, `unit "%s" not supported for type %s`, a.At(0).Text(), a.Type(1).Base()).AsInPostgres()
