@@ -9,7 +9,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
@@ -59,7 +58,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alone bool, alter
 	c := changePlanner{
 		schemaChange: schemaChange{jobs: s.jobsFor(q.tree), notices: s.notices, detach: s.detaches(q.tree)},
 		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
-		cluster: s.engine.Cluster, system: s.engine.system, alter: alter, version: s.engine.Plane.Version(),
+		cluster: s.engine.Cluster, system: s.engine.system, alter: alter,
 	}
 	c.confirmSkip = func(ctx context.Context) error { return s.confirmSkip(ctx, q.tree) }
 	defer c.env.Memory.Close()
@@ -133,7 +132,6 @@ type changePlanner struct {
 	cluster system.Cluster
 	system  *plan.System
 	alter   submitFunc
-	version wire.Version // of the cluster
 
 	roleChanges []catalog.RoleChange // those of its jobs
 }

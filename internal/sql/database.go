@@ -10,7 +10,6 @@ import (
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/settings"
@@ -21,9 +20,9 @@ import (
 // Database returns the name of the session's.
 func (s *Session) Database() string { return s.settings.Planner.Path.DatabaseName() }
 
-// OtherDatabase is Database, or "" for the main one. Before wire.V6 there is no other, whatever the session has set.
+// OtherDatabase is Database, or "" for the main one.
 func (s *Session) OtherDatabase() string {
-	if s.settings.Planner.Path.InMain() || s.engine.Plane.Version() < wire.V6 {
+	if s.settings.Planner.Path.InMain() {
 		return ""
 	}
 	return s.Database()

@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/sql/notify"
 	"ledgerline/internal/table"
 )
@@ -42,9 +41,6 @@ func (a *channelAction) bytes() int { return 2 * a.Bytes() }
 
 // addChannelAction leaves out a notification that the transaction has already.
 func (b *txnBlock) addChannelAction(ctx context.Context, command, channel, payload string) error {
-	if b.engine.Plane.Version() < wire.V6 {
-		return pgerr.Unsupported("%s before every node has been upgraded", command)
-	}
 	schema, err := planner{engine: b.engine}.schema(ctx)
 	if err == nil {
 		err = b.checkHome(schema)

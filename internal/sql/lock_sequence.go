@@ -6,7 +6,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/value/expr"
@@ -18,7 +17,7 @@ import (
 // locks it at once, since the new one would repeat the values that others drew until the commit. If a lock is due on a table that
 // draws from it, the block takes all its locks: an insert would hold that table while it waited, and deadlock with later work on rows.
 func (s *Session) lockCounters(ctx context.Context, tree *pg.Node) error {
-	if tree.GetAlterSeqStmt() == nil && tree.GetAlterTableStmt() == nil || s.engine.Plane.Version() < wire.V6 {
+	if tree.GetAlterSeqStmt() == nil && tree.GetAlterTableStmt() == nil {
 		return nil
 	}
 	schema, err := s.planner.schema(ctx)

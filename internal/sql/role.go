@@ -9,7 +9,6 @@ import (
 	"github.com/xdg-go/scram"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
@@ -66,9 +65,6 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 		needs = access.NeedsOf(q.tree)
 		q.needs.Store(needs)
 	}
-	if needs.Defines && s.engine.Plane.Version() < wire.V6 {
-		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may run this statement before every node has been upgraded")
-	}
 	return s.engine.rules.Check(needs, user, schema, s.settings.Planner)
 }
 
@@ -87,7 +83,7 @@ func (s *Session) authorizeUtility(ctx context.Context, q *query) error {
 
 // changeRoles applies a statement about roles to a private schema.
 func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pgerr.Error)) (command string, err error) {
-	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user, version: s.engine.Plane.Version()}
+	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user}
 	if err := c.plan(tree); err != nil {
 		return "", err
 	}
@@ -106,9 +102,6 @@ func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pg
 func (c *changePlanner) addRoleChanges(text string, changes ...catalog.RoleChange) error {
 	trial := c.schema.Edit()
 	for _, roleChange := range changes {
-		if c.version < wire.V6 && !roleChange.Downgrade() {
-			return pgerr.Unsupported("this change to a role before every node has been upgraded")
-		}
 		if err := trial.ChangeRole(roleChange); err != nil && !pgerr.Is(err, c.skipOn) {
 			return err
 		}

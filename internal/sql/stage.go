@@ -117,9 +117,7 @@ func (b *txnBlock) stage(ctx context.Context, edit *catalog.Edit, id catalog.Tab
 func (b *txnBlock) runStep(ctx context.Context, edit *catalog.Edit, id catalog.TableID, text string, work *catalog.StagedWork) (built change.Built, err error) {
 	stage := b.stages[id]
 	if stage == nil {
-		if stage, err = b.jobs().NewStage(); err != nil {
-			return built, err
-		}
+		stage = b.jobs().NewStage()
 		if b.stages == nil {
 			b.stages = map[catalog.TableID]*change.Stage{}
 		}

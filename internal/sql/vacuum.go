@@ -8,8 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 )
 
@@ -51,9 +49,6 @@ func hasOption(statement *pg.VacuumStmt, name string) bool {
 
 // vacuumFull frees the space of the tables' expired versions. It takes no lock.
 func (e *Engine) vacuumFull(ctx context.Context, schema *catalog.Schema, tables []*catalog.Table) error {
-	if e.Plane.Version() < wire.V6 {
-		return pgerr.Unsupported("VACUUM FULL before every node has been upgraded").WithHint("Finish the upgrade.")
-	}
 	if tables[0] == nil {
 		tables = schema.Tables()
 	}

@@ -160,7 +160,7 @@ func (t *Txn) fill(env *expr.Env, table *codec.Table, w *writeset.Write, row []d
 	if err := table.Decode(w.Row, row); err != nil || !table.LacksDefaults(stored.Columns) {
 		return err
 	}
-	if w.Base == nil && (table.CannotFill(stored.Columns, t.used.mayHaveMissedDefault(w.Table, table.Table)) || t.db.defaultMarks.hasLater(table.ID, stored.Columns)) {
+	if w.Base == nil && table.CannotFill(stored.Columns) {
 		return errMissedDefault(table.Table)
 	}
 	if err := t.db.setDefaults(env, &t.eval.draws, table.Table, stored.Columns, row); err != nil {

@@ -39,7 +39,7 @@ func (t *Txn) forgetDefaults(from int) {
 func (d *derivation) checkAssignedDefaults(buffered *writeset.Table, table *codec.Table) error {
 	for _, a := range d.defaults {
 		now := d.schema.Published().TableByID(table.ID)
-		if a.shared.ID != table.ID || now == nil || a.shared.Revision >= now.Revision || !d.db.hasReplacedDefault(now, a.slot, a.shared) {
+		if a.shared.ID != table.ID || now == nil || a.shared.Revision >= now.Revision || !hasReplacedDefault(now, a.slot, a.shared) {
 			continue
 		}
 		former, row := now.ConvertedUnder(d.eval.env, a.slot, a.shared), make([]datum.Datum, len(table.Columns))

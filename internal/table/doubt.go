@@ -3,7 +3,6 @@ package table
 import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 )
 
@@ -64,9 +63,9 @@ func (c *commit) avoidWaits(batch *txn.Batch) {
 	}
 }
 
-// mayDoubt is false while a node could close the gate without knowing of doubts. It is also false if the table is getting
+// mayDoubt is false if the table is getting
 // new primary keys. Two rows with one key are one row in its copy, so even a duplicate that is removed again must fail that.
 func (c *commit) mayDoubt(index base.IndexID) bool {
 	table, _ := c.schema.IndexByID(index)
-	return c.db.reached(wire.V6) && (table.Alteration == nil || !table.Alteration.Rekeys(table)) && !fault.On("table.no-doubts")
+	return (table.Alteration == nil || !table.Alteration.Rekeys(table)) && !fault.On("table.no-doubts")
 }

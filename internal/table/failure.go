@@ -159,7 +159,7 @@ func (s *Statement) reliedOn() (checks []txn.Write, locks []txn.Lock, keys []uni
 			return nil, nil, nil, err
 		}
 		checks = append(checks, txn.Write{Key: key, Op: txn.Check, Expect: row.Expectation()})
-		locks = append(locks, t.db.lockOf(row, key))
+		locks = append(locks, lockOf(row, key))
 	}
 	for i := 0; !t.autocommit && i < min(s.start, t.buffer.Len()) && err == nil; i++ {
 		keys, err = t.appendTakenKeys(keys, s.schema, t.buffer.At(i))

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
@@ -70,7 +69,7 @@ func (d *derivation) addKeyIndexes(rows *writeset.Table, table *codec.Table) err
 	if shared == nil || first.shared == nil {
 		return nil
 	}
-	confirms := !d.autocommit && d.db.reached(wire.V6)
+	confirms := !d.autocommit
 	for _, index := range shared.Indexes {
 		if index != shared.Primary() && !isInForce(index) {
 			continue

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/storage/store"
@@ -95,14 +94,13 @@ func (d *derivation) addGivenUp(index *codec.Index, replaced []replacedWrite) er
 		}
 	}
 	shared, _ := d.schema.Published().IndexByID(index.ID)
-	marks := shared != nil && d.db.reached(wire.V6)
 	for _, value := range slices.Sorted(maps.Keys(givenUp)) {
 		key, err := d.db.locate(index, []byte(value))
 		if err != nil {
 			return err
 		}
 		d.addOnce(txn.Write{Key: key, Op: txn.Check, Expect: txn.Absent})
-		if marks {
+		if shared != nil {
 			key.Index, key.Bytes = store.ReferenceIndex, shardapi.GivenUpMark(index.LockName(), key.Bytes)
 			before := len(d.batch.Writes)
 			d.addOnce(txn.Write{Key: key, Op: txn.Delete})

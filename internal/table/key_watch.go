@@ -127,7 +127,6 @@ func (db *DB) noteSchema(leased, schema *catalog.Schema, now base.Timestamp) {
 	all.schema = schema
 	all.recent = slices.DeleteFunc(all.recent, func(r retiredIndex) bool { return r.at < db.txns.SafePoint() })
 	known, skipsVersions := len(all.recent), schema.Version > before.Version+1
-	db.defaultMarks.note(before, schema)
 	for _, table := range before.Tables() {
 		if after := schema.TableByID(table.ID); after != nil && after != table {
 			for _, r := range retiredBetween(table, after, skipsVersions) {

@@ -231,10 +231,7 @@ func (s *Statement) requireAbsent(ctx context.Context, keys []txn.Key) error {
 
 // acquire locks those of the rows that exist, and returns their newest versions.
 func (l locker) acquire(ctx context.Context, keys []txn.Key, limit txn.ValueLimit) ([]txn.Entry, error) {
-	mode, err := l.txn.db.availableMode(l.how.Mode)
-	if err != nil {
-		return nil, err
-	}
+	mode := modeToAsk(l.how.Mode)
 	locks := make([]txn.Lock, len(keys))
 	for i, key := range keys {
 		locks[i] = txn.Lock{Key: key, Existing: true, Mode: mode}

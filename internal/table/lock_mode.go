@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
@@ -22,24 +20,17 @@ import (
 // locksKeys is false if a test wants it to be as if every lock that guards a key were lost.
 func locksKeys() bool { return !fault.On("table.no-key-locks") }
 
-// hasLockModes reports whether rows' locks guard their keys.
-func (db *DB) hasLockModes() bool { return db.reached(wire.V6) && locksKeys() }
-
-// availableMode returns the mode in which to ask for a lock.
-func (db *DB) availableMode(mode txn.LockMode) (txn.LockMode, error) {
-	switch {
-	case mode == txn.ForUpdate && !db.hasLockModes():
-		return txn.Exclusive, nil
-	case mode == txn.Exclusive || db.reached(wire.V6):
-		return mode, nil
+// modeToAsk returns the mode in which to ask for a lock.
+func modeToAsk(mode txn.LockMode) txn.LockMode {
+	if mode == txn.ForUpdate && !locksKeys() {
+		return txn.Exclusive
 	}
-	return mode, pgerr.Unsupported("FOR SHARE or FOR KEY SHARE before every node has been upgraded")
+	return mode
 }
 
 // lockOf returns the lock of a locked read, to be taken again or under another key.
-func (db *DB) lockOf(read writeset.LockedRead, key txn.Key) txn.Lock {
-	mode, _ := db.availableMode(read.Mode) // it has been granted before
-	return txn.Lock{Key: key, Mode: mode}
+func lockOf(read writeset.LockedRead, key txn.Key) txn.Lock {
+	return txn.Lock{Key: key, Mode: modeToAsk(read.Mode)}
 }
 
 // keyColumns returns the columns of a table's secondary indexes that a foreign key could refer to.
@@ -94,7 +85,7 @@ func keepsKeys(table *codec.Table, read, newest txn.Entry) (bool, error) {
 func (t *Txn) strengthen(ctx context.Context, positions []int, wait txn.Wait) (passed []int, _ error) {
 	b := &t.buffer
 	positions = slices.DeleteFunc(positions, func(position int) bool { return b.At(position).Base == nil })
-	if len(positions) == 0 || !t.db.hasLockModes() {
+	if len(positions) == 0 || !locksKeys() {
 		return nil, nil
 	}
 	for some := range slices.Chunk(positions, maxBatch) {

@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 )
 
@@ -101,7 +100,7 @@ func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *merge
 	}
 	m.request.Count, m.streams = pushdown != nil, m.firstStreams[:0]
 	// A commit that changes an entry has its row locked. SERIALIZABLE would not learn that it has missed the commit.
-	m.request.SkipsOverdue = p.Lock.usesNewest() && p.Lock.Wait == txn.SkipLocked && s.txn.isolation != txn.Serializable && s.txn.db.reached(wire.V6)
+	m.request.SkipsOverdue = p.Lock.usesNewest() && p.Lock.Wait == txn.SkipLocked && s.txn.isolation != txn.Serializable
 	if p.Reverse && len(spans) > 1 || m.windower != nil {
 		m.spans = slices.Clone(spans)
 	}

@@ -45,7 +45,7 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 		var replaced []int
 		former := map[int]*catalog.Column{}
 		for slot := range now.Columns {
-			if d.db.hasReplacedDefault(now, slot, then) {
+			if hasReplacedDefault(now, slot, then) {
 				replaced, former[slot] = append(replaced, slot), now.ConvertedUnder(d.eval.env, slot, then)
 			}
 		}
@@ -63,8 +63,8 @@ func (d *derivation) checkReplacedDefaults(buffered *writeset.Table, table *code
 }
 
 // hasReplacedDefault reports whether a column has got a new default since an earlier definition, even if that is gone again.
-func (db *DB) hasReplacedDefault(now *catalog.Table, slot int, then *catalog.Table) bool {
-	return max(now.Columns[slot].DefaultAt, db.defaultMarks.defaultAt(now.ID, slot)) > then.Revision || now.HasNewDefault(slot, then)
+func hasReplacedDefault(now *catalog.Table, slot int, then *catalog.Table) bool {
+	return now.Columns[slot].DefaultAt > then.Revision || now.HasNewDefault(slot, then)
 }
 
 // checkMovedColumns fails if an inserted row has a value in a column that may have been moved: since the first write, one
@@ -102,11 +102,4 @@ func (d *derivation) checkInserted(buffered *writeset.Table, table *codec.Table,
 		}
 	}
 	return nil
-}
-
-// mayHaveMissedDefault stands in for catalog.Column.LaterDefault, which nobody sets during an upgrade.
-// It takes one change to add a column with a volatile default, and a second to replace that.
-func (u *usedDefinitions) mayHaveMissedDefault(rows *writeset.Table, now *catalog.Table) bool {
-	then := u.firstWriteTo(rows).shared
-	return u.wroteInUpgrade && then != nil && now.Revision > then.Revision+1
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
@@ -153,7 +152,7 @@ func (db *DB) route(s *span, index *codec.Index, r *Range, prefix []byte) bool {
 	}
 	low, count, ok := r.integers(index)
 	lists := ok && index.Primary && !index.Ranged() && position+1 == len(index.Keys) && len(prefix) <= maxListedPrefix &&
-		count <= maxListedKeys*cmp.Or(len(s.shards), db.Shards()) && db.reached(wire.V6)
+		count <= maxListedKeys*cmp.Or(len(s.shards), db.Shards())
 	if !lists && (!ok || position+1 != index.RoutingFields()) {
 		return true
 	}

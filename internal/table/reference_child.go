@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
@@ -97,7 +96,7 @@ func (c *parentCheck) flush(ctx context.Context) error {
 func (c *parentCheck) remember(key uniqueKey, entry txn.Entry) error {
 	t := c.txn
 	t.keyChecks.state().parents[key.name()] = txn.Entry{Key: entry.Key}
-	if !t.db.hasLockModes() {
+	if !locksKeys() {
 		return nil
 	}
 	_, row, _, err := key.index.Split(entry.Key)
@@ -109,12 +108,8 @@ func (c *parentCheck) remember(key uniqueKey, entry txn.Entry) error {
 
 // find is lookUp, with the locks that the check is to take.
 func (c *parentCheck) find(ctx context.Context) ([]foundParent, error) {
-	switch db := c.txn.db; {
+	switch {
 	case !c.share || !locksKeys():
-	case !db.reached(wire.V6):
-		if err := c.shareMarks(ctx); err != nil {
-			return nil, err
-		}
 	case c.fk.index.Primary:
 		return c.lookUp(ctx, txn.ForKeyShare)
 	default:
@@ -182,19 +177,6 @@ func (c *parentCheck) lockThroughIndex(ctx context.Context) ([]foundParent, erro
 		}
 		earlier = found
 	}
-}
-
-// shareMarks takes the place of the rows' locks before wire.V6.
-func (c *parentCheck) shareMarks(ctx context.Context) (err error) {
-	locks := make([]txn.Lock, len(c.keys))
-	for i, key := range c.keys {
-		locks[i].Mode = txn.KeyShare
-		if locks[i].Key, err = c.txn.db.markOf(c.fk.index, key.lock.Bytes); err != nil {
-			return err
-		}
-	}
-	_, err = c.txn.lock(ctx, locks, txn.Block, txn.NoValues)
-	return err
 }
 
 // judge returns the error for a value, given the committed entry under it. None of the transaction's own rows has the value.

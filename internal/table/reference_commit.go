@@ -231,7 +231,7 @@ func (d *derivation) addReference(fk *foreignKey, value keyValue) error {
 	if err != nil {
 		return err
 	}
-	if !fk.index.Primary && d.enforcesKey(fk.Reference) && d.db.hasLockModes() {
+	if !fk.index.Primary && d.enforcesKey(fk.Reference) && locksKeys() {
 		if _, locked := d.keyChecks.state().parents[key.name()]; !locked {
 			return errUnlocked
 		}
@@ -361,7 +361,8 @@ func (c *commit) writeOf(key txn.Key) txn.Write {
 func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
 	refusal, refused := errors.AsType[*txn.Refusal](failure)
 	if refused && refusal.Reason == txn.LockHeld {
-		if err := c.lockKey(ctx, c.writeOf(refusal.Key)); err != nil || refusal.Key.Index == store.ReferenceIndex {
+		parent := txn.Lock{Key: c.writeOf(refusal.Key).Key, Mode: txn.ForKeyShare} // another transaction's lock on it is in the way
+		if _, err := c.lock(ctx, []txn.Lock{parent}, txn.Block, txn.NoValues); err != nil {
 			return err
 		}
 	} else if refused {
@@ -388,18 +389,6 @@ func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
 		}
 		return nil
 	})
-}
-
-// lockKey waits for the transaction whose lock, on a parent's row or on a mark, is in the way of a write.
-func (c *commit) lockKey(ctx context.Context, w txn.Write) error {
-	lock := txn.Lock{Key: w.Key, Mode: txn.KeyShare}
-	if w.Expect == txn.Present {
-		lock.Mode = txn.ForKeyShare
-	} else if w.Unchanged {
-		lock.Mode = txn.KeyRemove
-	}
-	_, err := c.lock(ctx, []txn.Lock{lock}, txn.Block, txn.NoValues)
-	return err
 }
 
 // withOwnEnv runs work that belongs to none of the client's statements.

@@ -9,7 +9,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/writeset"
@@ -239,11 +238,6 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 	if err := t.AwaitDependencies(ctx); err != nil {
 		return err
 	}
-	if mode != observe && locksKeys() && !t.db.reached(wire.V6) {
-		if err := t.lockRemovals(ctx, fk, removals); err != nil {
-			return err
-		}
-	}
 	s, fk, err := t.beginSearch(ctx, fk.child.ID, fk.ID)
 	if s == nil {
 		return err
@@ -305,27 +299,6 @@ func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []r
 			if own := t.buffer.Last(t.buffer.Find(fk.parent), rowKey); own == writeset.None || t.buffer.At(own).Base == nil {
 				return errConcurrentUpdate
 			}
-		}
-	}
-	return nil
-}
-
-// lockRemovals waits for the transactions that have come to refer to some keys, and keeps others from doing so.
-// Since wire.V6 the locks of the keys' rows do that.
-func (t *Txn) lockRemovals(ctx context.Context, fk *foreignKey, removals []removal) error {
-	for some := range slices.Chunk(removals, maxUniqueKeys) {
-		var locks []txn.Lock
-		for _, r := range some {
-			marks, err := t.db.marksOf(fk, r.old)
-			if err != nil {
-				return err
-			}
-			for _, mark := range marks {
-				locks = append(locks, txn.Lock{Key: mark, Mode: txn.KeyRemove})
-			}
-		}
-		if _, err := t.lock(ctx, locks, txn.Block, txn.NoValues); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -94,7 +93,7 @@ func (t *Txn) leaveOwnRetired(ctx context.Context) error {
 // checkNoRivalIn looks under the keys that the transaction took before it knew of a retired index. If it has lost locks, it looks under all.
 func (t *Txn) checkNoRivalIn(ctx context.Context, r retiredIndex, lost bool) error {
 	rows := t.buffer.Find(t.db.compile(r.table))
-	if rows == nil || t.used.firstWriteTo(rows).shared == nil || !t.db.reached(wire.V6) {
+	if rows == nil || t.used.firstWriteTo(rows).shared == nil {
 		return nil
 	}
 	keys, all := t.used.describeLocks(rows, r.table, r.Index), lost || r.unseen

@@ -8,7 +8,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
@@ -136,7 +135,7 @@ func (t *Txn) moveLocks(ctx context.Context, buffered *writeset.Table, table *co
 	add := func(read writeset.LockedRead) {
 		for _, index := range []*codec.Index{buffered.Primary, table.Primary} {
 			located, err := t.db.locate(index, read.Key)
-			locks, failure = append(locks, t.db.lockOf(read, located)), errors.Join(failure, err)
+			locks, failure = append(locks, lockOf(read, located)), errors.Join(failure, err)
 		}
 		relied = append(relied, read)
 	}
@@ -189,8 +188,8 @@ func (t *Txn) awaitEarlierHolders(ctx context.Context, from int) error {
 			return err
 		}
 		key.Index = rewrite.From
-		lock := t.db.lockOf(read, key)
-		lock.Prefix, lock.Unread = true, t.db.reached(wire.V6) // unlike a row's lock, it is not a read to validate
+		lock := lockOf(read, key)
+		lock.Prefix, lock.Unread = true, true // unlike a row's lock, it is not a read to validate
 		locks = append(locks, lock)
 	}
 	for some := range slices.Chunk(locks, maxBatch) {
@@ -213,7 +212,7 @@ func (t *Txn) convertRows(ctx context.Context, buffered *writeset.Table, table *
 			return nil, nil
 		}
 		columns := codec.RemainderOf(old, 0, 0).Columns
-		if table.MayHaveLostDefault(columns, t.used.mayHaveMissedDefault(buffered, table.Table)) || t.db.defaultMarks.hasLater(table.ID, columns) {
+		if table.MayHaveLostDefault(columns) {
 			return nil, errCannotFollow(table.Table)
 		}
 		env.Reset()

@@ -8,7 +8,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
@@ -371,7 +370,7 @@ func (r *Rows) openEntries(p path) (err error) {
 		var pushdown []byte
 		pushdown, r.filter = p.pushDown(s.maxPushdownBytes(p.Scan))
 		r.stored = s.newMergeSource(p, spans, pushdown)
-		r.stored.request.OnlyTrims = pushdown != nil && p.Filter == nil && p.Top == nil && s.txn.db.reached(wire.V6)
+		r.stored.request.OnlyTrims = pushdown != nil && p.Filter == nil && p.Top == nil
 		r.source = r.stored
 		if only := s.onlyHashes; only != nil && layout.Range(spans[0].shards[0]) != *only {
 			r.source = &hashFilter{r.stored, p.index, *only}

@@ -81,8 +81,7 @@ type DB struct {
 	wideMemory                            *quota.Quota // see wideRows
 	wideParts                             *quota.Quota
 
-	keyWatches   keyWatches
-	defaultMarks defaultMarks
+	keyWatches keyWatches
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64

@@ -5,7 +5,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
@@ -21,7 +20,6 @@ type usedDefinitions struct {
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
-	wroteInUpgrade    bool             // see mayHaveMissedDefault
 	laterWrites       []laterWrite     // see first_write.go
 	lockedUnder       []sharedName     // see names.go
 	meanings          meanings         // see meaning.go
@@ -95,7 +93,6 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	t, u := s.txn.buffer.Open(format), &s.txn.used
 	if t.Rows() == 0 {
 		u.noteFirstWrite(t, s.schema.Published(), s.snapshot)
-		u.wroteInUpgrade = u.wroteInUpgrade || !s.txn.db.reached(wire.V6)
 	} else if !s.txn.autocommit {
 		u.noteLaterWrite(t, s.schema.Published().TableByID(t.ID), s.txn.buffer.Len())
 	}

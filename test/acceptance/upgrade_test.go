@@ -29,12 +29,12 @@ func TestAnUpgradeUnderTrafficFailsNothingOnTheOtherNodes(t *testing.T) {
 	const noElections = "replica.long-election-timeout"
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 8, Release: testcluster.LastRelease, Faults: []string{noElections}})
 	setup := c.Node(1).Connect()
-	if version := c.Node(1).Version(); version != wire.V5 {
+	if version := c.Node(1).Version(); version != wire.OldestServed {
 		t.Fatalf("the cluster was founded with version %d", version)
 	}
 	traffic.Load(setup, rows)
 	setup.Do("CREATE INDEX from_before ON orders (buyer)")
-	setup.Do(`CREATE UNIQUE INDEX corrected ON orders (regexp_replace(code::text, '\W', '', 'g'))`) // the migration rebuilds it
+	setup.Do(`CREATE UNIQUE INDEX computed ON orders (regexp_replace(code::text, '\W', '', 'g'))`)
 	load := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes})
 	paused := beginAndPause(c, "CREATE INDEX throughout ON orders (buyer, note)")
 
@@ -67,14 +67,14 @@ func TestAnUpgradeUnderTrafficFailsNothingOnTheOtherNodes(t *testing.T) {
 	audit.Do("SELECT ledgerline.resume_job($1)", paused)
 	c.AwaitNewest()
 	audit.Do("SELECT ledgerline.wait_job($1)", paused)
-	testcluster.Eventually(t, "the migration", func() error { // which ends when the replaced index is gone
-		return audit.Try(`SELECT 1 / ('é' ~ '\w' AND count(*) = 1)::int FROM ledgerline.indexes WHERE name LIKE 'corrected%'`)
+	testcluster.Eventually(t, "the migration", func() error {
+		return audit.Try("SELECT 1 / count(*) FROM ledgerline.jobs WHERE statement LIKE 'use the functions%' AND status = 'done'")
 	})
 	audit.Do("CREATE INDEX afterwards ON orders (note, buyer); CREATE USER late")
 	load.AwaitWrites(200)
 	must(backup.Backup(t.Context(), backup.Options{DSNs: c.DSNs(), Dir: t.TempDir(), RetryTimeout: time.Minute, Progress: io.Discard, ResumeFor: time.Minute}))
 	load.Stop(audit)
-	for _, index := range []string{"from_before", "corrected", "throughout", "afterwards", fmt.Sprint("by_code", built)} {
+	for _, index := range []string{"from_before", "computed", "throughout", "afterwards", fmt.Sprint("by_code", built)} {
 		if got := audit.Text("SELECT missing, extra FROM ledgerline.check_index($1)", index); got != "0|0" {
 			t.Errorf("%s has %s entries missing and extra", index, got)
 		}

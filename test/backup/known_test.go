@@ -90,7 +90,7 @@ func TestAnEarlierBackupOfAnArrayThatStartsAtZeroIsRestored(t *testing.T) {
 
 func TestAnEarlierBackupOfAnEnumWithABuiltInNameIsRestored(t *testing.T) {
 	t.Parallel()
-	old, dir := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Nodes: 1, Shards: 1}), t.TempDir()
+	old, dir := testcluster.Start(t, testcluster.Options{Release: "32c6bd69", Nodes: 1, Shards: 1}), t.TempDir()
 	for _, statement := range []string{
 		`CREATE TYPE tsvector AS ENUM ('q', '::tsvector'); CREATE TYPE "bit" AS ENUM ('drill')`,
 		`CREATE TABLE t (x tsvector DEFAULT '::tsvector', y "bit"[] CHECK (y[1] = 'drill'))`,

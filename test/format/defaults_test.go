@@ -9,7 +9,7 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
-// The catalog has no mark of these changes, which an old node makes.
+// A node of the last release makes the changes.
 func TestABlockMissesNoDefaultDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.LastRelease})

@@ -1,7 +1,6 @@
 package format
 
 import (
-	"errors"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -39,30 +38,28 @@ func expectPlaced(t *testing.T, conn *testcluster.Conn, outcome error) {
 
 func TestABlockCannotMisplaceARowAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	c.Node(1).Connect().Do("CREATE TABLE t (name text); " + lettersIndex)
-	upgradeNode(c.Node(1))
-	upgradeNode(c.Node(2))
+	migrate := upgradeAndHold(c, "change.rebuilding")
 	block := c.Node(1).Connect()
 	testcluster.Eventually(t, "a write", func() error { return block.Try("ROLLBACK; BEGIN; " + insertJose) })
-	upgradeNode(c.Node(3))
+	migrate()
 	awaitMigration(t, c)
 	expectPlaced(t, c.Node(2).Connect(), block.Try("COMMIT"))
 }
 
-func TestACommitCannotMisplaceARowAsTheVersionRises(t *testing.T) {
+func TestACommitCannotMisplaceARowAsTheRevisionRises(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	c.Node(1).Connect().Do("CREATE TABLE t (name text); " + lettersIndex)
-	upgradeNode(c.Node(1))
-	upgradeNode(c.Node(2))
+	migrate := upgradeAndHold(c, "change.rebuilding")
 	block := c.Node(1).Connect()
 	testcluster.Eventually(t, "a write", func() error { return block.Try("ROLLBACK; BEGIN; " + insertJose) })
 	sending := c.Node(1).Point("table.commit")
 	sending.HoldNext()
 	committed := block.Go("COMMIT")
 	sending.AwaitHeld()
-	upgradeNode(c.Node(3))
+	migrate()
 	awaitMigration(t, c)
 	sending.Release()
 	expectPlaced(t, c.Node(2).Connect(), <-committed)
@@ -71,54 +68,35 @@ func TestACommitCannotMisplaceARowAsTheVersionRises(t *testing.T) {
 // The index is not there yet when the version rises, and its build has begun with the former function.
 func TestABlockCannotMisplaceARowInAnIndexThatIsBuiltAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	c.Node(1).Connect().Do("CREATE TABLE t (name text); INSERT INTO t VALUES ('Zoë')")
-	upgradeNode(c.Node(1))
-	upgradeNode(c.Node(2))
-	c.Node(3).Stop()
-	queued := []*testcluster.Point{c.Node(1).Point("change.queued"), c.Node(2).Point("change.queued")}
-	for _, point := range queued {
-		point.Hold()
-	}
-	other := c.Node(2).Connect()
-	other.Do("SET ledgerline.detach = on")
-	const job = "FROM ledgerline.jobs WHERE statement LIKE 'CREATE%by_letters%'"
-	testcluster.Eventually(t, "a job", func() error {
-		if jobs, err := other.TryRows("SELECT id " + job); err != nil || len(jobs) > 0 {
-			return err
-		}
-		return other.Try(lettersIndex)
-	})
-	testcluster.Eventually(t, "its start", func() error {
-		if queued[0].Held()+queued[1].Held() == 0 {
-			return errors.New("no node has it")
-		}
-		return nil
-	})
-	c.Node(3).Upgrade()
-	c.Node(3).Restart()
+	queued, founder := c.Points("change.queued"), c.Node(2).Connect()
+	queued.Hold()
+	founder.Do("SET ledgerline.detach = on")
+	founder.Do(lettersIndex)
+	queued.AwaitHeld()
+	build := upgradeAndHold(c, "change.queued")
 	c.AwaitNewest()
 
-	block := c.Node(1).Connect()
+	const job = "FROM ledgerline.jobs WHERE statement LIKE 'CREATE%by_letters%'"
+	block, other := c.Node(1).Connect(), c.Node(2).Connect()
 	block.Do("BEGIN; " + insertJose)
-	for _, point := range queued {
-		point.Release()
-	}
+	build()
 	testcluster.Eventually(t, "the build", func() error { return other.Try("SELECT ledgerline.wait_job(id) " + job) })
 	awaitMigration(t, c)
 	expectPlaced(t, other, block.Try("COMMIT"))
 	expectLookup(t, other, "by_letters", "SELECT name FROM t WHERE "+lettersOfName+" = 'Zoë'", "Zoë")
 }
 
-func TestFunctionsThatReturnRowsChangeWithTheVersionToo(t *testing.T) {
+func TestFunctionsThatReturnRowsChangeWithTheRevisionToo(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	const query = `SELECT m, (SELECT count(*) FROM regexp_split_to_table('aéb', '\W')) FROM regexp_matches('José', '\w+') m`
-	upgradeNode(c.Node(1))
+	c.Node(1).Connect().Do("CREATE TABLE t ()") // an empty catalog needs no migration
+	revise := upgradeAndHold(c, "change.revising")
 	conn := c.Node(1).Connect()
 	expect(t, conn, query, "{Jos}|2")
-	upgradeNode(c.Node(2))
-	upgradeNode(c.Node(3))
+	revise()
 	awaitMigration(t, c)
 	expect(t, conn, query, "{José}|1")
 }

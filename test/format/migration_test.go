@@ -13,6 +13,9 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
+// formatFive is the last release before the corrections of format version 6, so its catalog needs the migration.
+const formatFive = "32c6bd69"
+
 // followsUnicode is false with the functions of version 5, and true with those of version 6.
 const followsUnicode = `SELECT 'é' ~ '\w'`
 
@@ -27,12 +30,6 @@ func await(t *testing.T, conn *testcluster.Conn, query, want string) {
 		}
 		return err
 	})
-}
-
-func upgradeNode(n *testcluster.Node) {
-	n.Stop()
-	n.Upgrade()
-	n.Restart()
 }
 
 // expectMigrated checks the objects of contents.sql that call corrected functions. It changes their rows.
@@ -50,8 +47,8 @@ func expectMigrated(t *testing.T, conn *testcluster.Conn) {
 	expect(t, conn, "SELECT conname, convalidated FROM pg_constraint WHERE conname = 'short'", "short|f")
 }
 
-func TestTheIndexesAndChecksOfEveryReleaseAreMigrated(t *testing.T) {
-	eachRelease(t, func(t *testing.T, release string) {
+func TestTheIndexesAndChecksOfEveryEarlyReleaseAreMigrated(t *testing.T) {
+	eachRelease(t, beforeFormatSix(), func(t *testing.T, release string) {
 		n := withDirectoryOf(t, release).Node(1)
 		n.Restart()
 		conn := n.Connect()
@@ -86,9 +83,12 @@ func TestTheIndexesAndChecksOfEveryReleaseAreMigrated(t *testing.T) {
 	})
 }
 
-func TestAClusterBelowVersionFiveRisesBeforeItServes(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.Releases[0]})
+func TestAClusterOlderThanTheLastReleaseRisesBeforeItServes(t *testing.T) {
+	eachRelease(t, []string{testcluster.Releases[0], formatFive}, expectToRiseBeforeItServes)
+}
+
+func expectToRiseBeforeItServes(t *testing.T, release string) {
+	c := testcluster.Start(t, testcluster.Options{Release: release})
 	conn := c.Node(3).Connect()
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY, s text UNIQUE); INSERT INTO t SELECT n, n FROM generate_series(1, 100) n")
 	awaitsOthers := func(n *testcluster.Node) (downgrade func()) {
@@ -121,30 +121,30 @@ func TestAClusterBelowVersionFiveRisesBeforeItServes(t *testing.T) {
 	expectSound(t, c.Node(1).Connect(), "t_s_key")
 }
 
-// upgradeAndHold upgrades a cluster of the last release, and stops the migration at a point.
-func upgradeAndHold(t *testing.T, c *testcluster.Cluster, point string, mixed func()) (release func()) {
-	// A node that is down holds the version back until every other has the point.
-	last := c.Add(c.Node(1))
-	last.Argv[0] = c.Node(1).Argv[0]
-	last.Restart()
-	for _, n := range c.Nodes[:len(c.Nodes)-1] {
-		upgradeNode(n)
-		n.Point(point).Hold()
-		mixed()
+// upgradeAndHold upgrades a cluster of format 5, which takes a stop of all nodes, and holds the migration at a point.
+func upgradeAndHold(c *testcluster.Cluster, point string) (release func()) {
+	for _, n := range c.Nodes {
+		n.Kill()
 	}
-	last.Kill()
-	c.Nodes = c.Nodes[:len(c.Nodes)-1]
-	remover := c.Node(1).Connect()
-	testcluster.Eventually(t, "the removal", func() error { return remover.Try("SELECT ledgerline.remove_node($1)", last.ID) })
+	for _, n := range c.Nodes {
+		n.Upgrade()
+		argv := n.Argv
+		n.Argv = slices.Concat([]string{must(exec.LookPath("env")), fault.Variable + "=hold/" + point}, argv)
+		n.Start()
+		n.Argv = argv
+	}
+	for _, n := range c.Nodes {
+		n.AwaitReady()
+	}
 	points := c.Points(point)
 	points.AwaitHeld()
 	return points.Release
 }
 
-func TestARollingUpgradeChangesAPatternsValuesOnlyOnceItsIndexIsRebuilt(t *testing.T) {
+func TestAnUpgradeChangesAPatternsValuesOnlyOnceItsIndexIsRebuilt(t *testing.T) {
 	t.Parallel()
 	const letters = "regexp_replace(name, '[^[:alpha:]]', '', 'g')"
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (name text); INSERT INTO t VALUES ('José')")
 	conn.Do("CREATE UNIQUE INDEX by_letters ON t (" + letters + ")")
@@ -162,10 +162,9 @@ func TestARollingUpgradeChangesAPatternsValuesOnlyOnceItsIndexIsRebuilt(t *testi
 			conn.Fails(pgerr.UniqueViolation, "INSERT INTO t VALUES ('"+duplicate+"')")
 		}
 	}
-	former := func() { everywhere("Jos", "Josü") }
-	release := upgradeAndHold(t, c, "backfill.scan", former)
+	release := upgradeAndHold(c, "backfill.scan")
 	c.AwaitNewest()
-	former()
+	everywhere("Jos", "Josü")
 	release()
 	for _, n := range c.Nodes {
 		await(t, n.Connect(), followsUnicode, "t")
@@ -183,9 +182,9 @@ func TestARollingUpgradeChangesAPatternsValuesOnlyOnceItsIndexIsRebuilt(t *testi
 func TestARebuiltIndexIsNotAheadOfStatements(t *testing.T) {
 	t.Parallel()
 	const letters = "regexp_replace(name, '[^[:alpha:]]', '', 'g')"
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	c.Node(1).Connect().Do("CREATE TABLE t (name text); CREATE UNIQUE INDEX ON t (" + letters + "); INSERT INTO t VALUES ('José')")
-	defer upgradeAndHold(t, c, "change.revising", func() {})()
+	defer upgradeAndHold(c, "change.revising")()
 	conn := c.Node(1).Connect()
 	await(t, conn, "INSERT INTO t VALUES ('Josü') ON CONFLICT DO NOTHING", "")
 	if rows := conn.Int("SELECT count(*) FROM t WHERE " + letters + " = 'Jos'"); rows > 1 {
@@ -197,11 +196,11 @@ func TestARebuiltIndexIsNotAheadOfStatements(t *testing.T) {
 func TestAUniqueIndexThatIsLeftBehindJudgesNoRow(t *testing.T) {
 	t.Parallel()
 	const number = `(regexp_replace(s, '\W', '', 'g')::int)`
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY, s text, note text); INSERT INTO t VALUES (1, 'é1'), (2, '-2')")
 	conn.Do("CREATE UNIQUE INDEX by_number ON t (" + number + ")")
-	release := upgradeAndHold(t, c, "change.revising", func() {})
+	release := upgradeAndHold(c, "change.revising")
 	n := c.Node(1)
 	conn, block := n.Connect(), n.Connect()
 	block.Do("BEGIN; INSERT INTO t VALUES (3, 'ü3')")

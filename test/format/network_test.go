@@ -10,7 +10,7 @@ import (
 
 func TestCastsOfAddressesChangeOnlyOnceTheirIndexesAreRebuilt(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Shards: 2})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive, Shards: 2})
 	c.Node(1).Connect().Do(`CREATE TABLE t (id int PRIMARY KEY, a inet, net text CONSTRAINT narrow CHECK (masklen(net::cidr) >= 8));
 		CREATE UNIQUE INDEX by_text ON t ((a::text)); CREATE INDEX by_host ON t (host(a));
 		CREATE INDEX by_list ON t ((ARRAY[a, NULL]::text)); CREATE INDEX by_net ON t ((net::cidr))`)
@@ -29,9 +29,8 @@ func TestCastsOfAddressesChangeOnlyOnceTheirIndexesAreRebuilt(t *testing.T) {
 			conn.Fails(pgerr.UniqueViolation, "INSERT INTO t VALUES (-1, '::1.2.3.4')")
 		}
 	}
-	former := func() { everywhere("::102:304", "224.0.0.0/8") }
-	release := upgradeAndHold(t, c, "change.revising", former)
-	former()
+	release := upgradeAndHold(c, "change.revising")
+	everywhere("::102:304", "224.0.0.0/8")
 	release()
 	for _, n := range c.Nodes {
 		conn := n.Connect()

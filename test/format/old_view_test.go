@@ -8,7 +8,7 @@ import (
 
 func TestTheLiteralsOfAnEarlierReleasesViewIgnoreTheReadersPath(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: formatFive})
 	n := c.Node(1)
 	n.Connect().Do(`CREATE SEQUENCE ids; CREATE TYPE mood AS ENUM ('ok');
 		CREATE VIEW v AS SELECT nextval('ids') AS a, currval('ids') AS b, 'ids'::regclass::text AS c, 'mood'::regtype::oid AS d;

@@ -8,7 +8,7 @@ import (
 
 func TestTheRevisionWaitsForABuildThatItWouldLeaveBehind(t *testing.T) {
 	t.Parallel()
-	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Release: testcluster.LastRelease}).Node(1)
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Release: formatFive}).Node(1)
 	conn, settled := n.Connect(), n.Point("change.settled")
 	conn.Do("CREATE TABLE t (name text); INSERT INTO t VALUES ('ann')")
 	settled.Hold()

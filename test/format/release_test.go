@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/testcluster"
@@ -38,7 +39,14 @@ func TestWriteARelease(t *testing.T) {
 	options.Release = *writeRelease
 	n := testcluster.Start(t, options).Node(1)
 	conn := n.Connect()
+	leftOut := "/* before 6 */"
+	if n.Version() < wire.V6 {
+		leftOut = "/* since 6 */"
+	}
 	for line := range strings.Lines(string(must(os.ReadFile("testdata/releases/contents.sql")))) {
+		if strings.HasPrefix(line, leftOut) {
+			continue
+		}
 		if line == "-- Restart.\n" {
 			n.Stop()
 			n.Restart()
@@ -92,9 +100,13 @@ func withDirectoryOf(t *testing.T, release string) *testcluster.Cluster {
 	return c
 }
 
-func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
+func beforeFormatSix() []string {
+	return testcluster.Releases[:slices.Index(testcluster.Releases, formatFive)+1]
+}
+
+func eachRelease(t *testing.T, releases []string, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range testcluster.Releases {
+	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			test(t, release)
@@ -103,7 +115,7 @@ func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
 }
 
 func TestTheDirectoryOfEveryReleaseOpens(t *testing.T) {
-	eachRelease(t, func(t *testing.T, release string) {
+	eachRelease(t, testcluster.Releases, func(t *testing.T, release string) {
 		c := withDirectoryOf(t, release)
 		c.Node(1).Restart()
 		conn := c.Node(1).Connect()
@@ -117,21 +129,30 @@ func TestTheDirectoryOfEveryReleaseOpens(t *testing.T) {
 		conn = c.Node(1).Connect()
 		expectRows(t, conn, release)
 		expectDefinitions(t, conn)
+		if !slices.Contains(beforeFormatSix(), release) {
+			expectDefinitionsOfFormatSix(t, c.Node(1))
+		}
 	})
 }
 
 func TestTheBackupOfEveryReleaseIsRestored(t *testing.T) {
-	eachRelease(t, func(t *testing.T, release string) {
+	eachRelease(t, testcluster.Releases, func(t *testing.T, release string) {
 		c, dir := testcluster.Start(t, oneNode), t.TempDir()
 		check(os.CopyFS(dir, must(fs.Sub(stored(t, release), backupDir))))
 		_, err := backup.Restore(t.Context(), backup.Options{DSNs: c.DSNs(), Dir: dir, RetryTimeout: time.Minute, Progress: io.Discard})
-		if err == nil || strings.Count(err.Error(), "CREATE ") != 1 || !strings.Contains(err.Error(), "CREATE UNIQUE INDEX by_number") {
+		early := slices.Contains(beforeFormatSix(), release)
+		if !early && err != nil {
+			t.Error(err)
+		} else if early && (err == nil || strings.Count(err.Error(), "CREATE ") != 1 || !strings.Contains(err.Error(), "CREATE UNIQUE INDEX by_number")) {
 			t.Errorf("the restore must leave out just the index whose rows have become duplicates: %v", err)
 		}
 		conn := c.Node(1).Connect()
 		expectRows(t, conn, release)
 		expectMigrated(t, conn)
 		expectDefinitions(t, conn)
+		if !early {
+			expectDefinitionsOfFormatSix(t, c.Node(1))
+		}
 	})
 }
 
@@ -192,6 +213,19 @@ func expectDefinitions(t *testing.T, conn *testcluster.Conn) {
 	conn.Do("SELECT setval('orders_id_seq', 7000)")
 	conn.Do("ALTER TABLE orders RENAME TO sales")
 	expect(t, conn, "INSERT INTO sales DEFAULT VALUES RETURNING id, currval('orders_id_seq')", "7001|7001")
+}
+
+// expectDefinitionsOfFormatSix is expectDefinitions for the kinds of object that came with format 6.
+func expectDefinitionsOfFormatSix(t *testing.T, n *testcluster.Node) {
+	conn := n.Connect()
+	expectSound(t, conn, "shop.by_title", "shop.by_words")
+	expectLookup(t, conn, "by_title", "SELECT id FROM shop.items WHERE title LIKE '%candle%'", "1")
+	expectLookup(t, conn, "by_words", "SELECT id FROM shop.items WHERE words @> '{wax}' ORDER BY id", "1 2")
+	expect(t, conn, "SELECT label, near FROM shop.labels ORDER BY label", "1: tall candle|t 2: seal|f")
+	expect(t, conn, "INSERT INTO shop.items (title) VALUES ('wick') RETURNING id > 2, key IS NOT NULL", "t|t")
+	expect(t, conn, "SELECT title FROM shop.audit ORDER BY title", "seal tall candle wick")
+	expect(t, conn, "SELECT pg_has_role('reader', 'team', 'member'), has_schema_privilege('reader', 'shop', 'USAGE')", "t|t")
+	expect(t, n.ConnectAs("reader", "ledgerline"), "SELECT nextval('shop.numbers') > 1", "t")
 }
 
 func TestDataWithoutAVersionIsRefused(t *testing.T) {

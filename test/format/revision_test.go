@@ -19,14 +19,14 @@ func TestIndexesAndFunctionsChangeInOneVersion(t *testing.T) {
 		number  = "regexp_replace(code, '[[:alpha:]]', '', 'g')"
 		others  = 20 // more than are rebuilt at once
 	)
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (name text, code text); CREATE UNIQUE INDEX by_letters ON t (" + letters + "); CREATE UNIQUE INDEX by_number ON t (" + number + ")")
 	conn.Do("INSERT INTO t VALUES ('José', 'a1')")
 	for i := range others {
 		conn.Do(fmt.Sprintf("CREATE TABLE other%d (name text); CREATE INDEX ON other%[1]d (%s)", i, letters))
 	}
-	revise := upgradeAndHold(t, c, "change.revising", func() {})
+	revise := upgradeAndHold(c, "change.revising")
 	refuses := func(index, statement string) {
 		t.Helper()
 		for _, begin := range []string{"", "BEGIN; "} {
@@ -103,9 +103,9 @@ func TestAMigrationWhoseIndexesWaitOutlastsACrashOfEveryNode(t *testing.T) {
 	for _, point := range []string{"change.revising", "change.swapping"} {
 		t.Run(point, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+			c := testcluster.Start(t, testcluster.Options{Release: formatFive})
 			c.Node(1).Connect().Do("CREATE TABLE t (name text); " + lettersIndex + "; " + insertJose)
-			upgradeAndHold(t, c, point, func() {})
+			upgradeAndHold(c, point)
 			for _, n := range c.Nodes {
 				n.Kill()
 			}

@@ -8,9 +8,9 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
-func TestIndexesThatTheLastReleaseHasSpoiledAreNotTrustedAndAreRebuilt(t *testing.T) {
+func TestIndexesThatFormatFiveHasSpoiledAreNotTrustedAndAreRebuilt(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Shards: 2})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive, Shards: 2})
 	conn := c.Node(1).Connect()
 	for _, statement := range []string{
 		"CREATE TABLE orders (id int PRIMARY KEY, amount numeric(10, 2) UNIQUE); INSERT INTO orders VALUES (1, 2.5), (2, 4)",
@@ -51,7 +51,7 @@ func TestIndexesThatTheLastReleaseHasSpoiledAreNotTrustedAndAreRebuilt(t *testin
 			})
 		}
 	}
-	rebuild := upgradeAndHold(t, c, "change.rebuilding", expectAnswers)
+	rebuild := upgradeAndHold(c, "change.rebuilding")
 	expectAnswers()
 	conn = c.Node(1).Connect()
 	expectLookup(t, conn, "orders_amount_key", "SELECT amount FROM orders WHERE amount = 4", "4.00")
@@ -69,7 +69,7 @@ func TestIndexesThatTheLastReleaseHasSpoiledAreNotTrustedAndAreRebuilt(t *testin
 
 func TestTheUpgradeFindsASpoiledIndexThatTheCatalogDoesNotBetray(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Shards: 2})
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive, Shards: 2})
 	conn := c.Node(1).Connect()
 	for _, statement := range []string{
 		`CREATE TABLE events (id int PRIMARY KEY, at text, n text, u int UNIQUE); CREATE INDEX "by 'Time'" ON events (at)`,
@@ -84,7 +84,7 @@ func TestTheUpgradeFindsASpoiledIndexThatTheCatalogDoesNotBetray(t *testing.T) {
 	expect(t, conn, strays, "1")
 	sound := conn.Text(soundID)
 
-	upgradeAndHold(t, c, "change.rebuilding", func() {})()
+	upgradeAndHold(c, "change.rebuilding")()
 	conn = c.Node(1).Connect()
 	await(t, conn, "SELECT count(*) FROM ledgerline.jobs WHERE statement ~ '^REINDEX|events_u_key matches' AND status = 'done'", "2")
 	expect(t, conn, strays, "0")

@@ -63,10 +63,11 @@ func TestPeersTellANodeThatEtcdHasGoneBack(t *testing.T) {
 	testcluster.Eventually(t, "the node to serve", func() error { return tryAlone(t, n, "SELECT FROM t") })
 }
 
+// The release of format 5 kept no memory of etcd in its directory.
 func TestShardsTellAnUpgradedNodeThatEtcdHasGoneBack(t *testing.T) {
 	t.Parallel()
 	etcd := controltest.Start(t)
-	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: testcluster.LastRelease, Flags: []string{"--etcd", etcd.Address}}).Node(1)
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: "32c6bd69", Flags: []string{"--etcd", etcd.Address}}).Node(1)
 	n.Connect().Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
 	old := etcd.Copy()
 	for _, statement := range []string{"CREATE INDEX IF NOT EXISTS by_v ON t (v)", "INSERT INTO t VALUES (1, 1) ON CONFLICT DO NOTHING"} {

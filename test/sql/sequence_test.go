@@ -73,20 +73,23 @@ func TestSerialIDsRiseAcrossNodes(t *testing.T) {
 	rises(c.Node(2).Connect(), "on that server")
 }
 
-// Under the last release, and until the last node is upgraded, each node has a block of its own.
+// Under format 5, each node had a block of its own.
 func TestSerialIDsRiseOnceEveryNodeIsUpgraded(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: "32c6bd69"})
 	c.Node(1).Connect().Do("CREATE TABLE t (id serial PRIMARY KEY)")
 	const insert = "INSERT INTO t DEFAULT VALUES RETURNING id > (SELECT max(id) FROM t)"
-	for _, upgraded := range c.Nodes {
-		for _, n := range c.Nodes {
-			n.AwaitServing()
-			n.Connect().Do(insert)
-		}
-		upgraded.Upgrade()
-		upgraded.Restart()
+	for _, n := range slices.Backward(c.Nodes) {
+		n.Connect().Do(insert)
+	}
+	for _, n := range c.Nodes {
+		n.Kill()
+		n.Upgrade()
+		n.Start()
+	}
+	for _, n := range c.Nodes {
+		n.AwaitReady()
 	}
 	c.AwaitNewest()
 	for i := range 9 {

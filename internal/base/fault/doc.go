@@ -17,6 +17,7 @@
 // Each says what the node suffers.
 //
 //   - cut-to/ID, cut-from/ID: Its traffic to or from that node is silently lost.
+//   - hold/POINT: Set from the start: that point holds whoever reaches it, until the test releases it.
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
 //   - net.delay: All that it sends to other nodes is up to 50 ms late.

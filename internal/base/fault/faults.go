@@ -33,7 +33,11 @@ type point struct {
 func pointNamed(name string) *point {
 	p, ok := points.Get().Load(name)
 	if !ok {
-		p, _ = points.Get().LoadOrStore(name, &point{action: Pass, release: make(chan struct{})})
+		action := Pass
+		if On("hold/" + name) {
+			action = Hold
+		}
+		p, _ = points.Get().LoadOrStore(name, &point{action: action, release: make(chan struct{})})
 	}
 	return p.(*point)
 }

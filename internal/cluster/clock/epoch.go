@@ -162,7 +162,7 @@ func (c *Clock) raiseRegister(req raiseRequest) (value base.Timestamp, ok bool) 
 // raiseOwn is the answer of this node's register in an epoch, if it is a member.
 func (c *Clock) raiseOwn(v *view, to base.Timestamp) (value base.Timestamp, ok bool) {
 	m, listed := v.find(c.transport.Self())
-	if !listed || v.number == firstEpoch {
+	if !listed {
 		return 0, false
 	}
 	return c.raiseRegister(raiseRequest{v.number, m.process, max(to, v.start)})

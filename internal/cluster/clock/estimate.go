@@ -27,7 +27,7 @@ type rawEstimate struct {
 }
 
 // readRaw returns the raw clock, give or take estimateError, once the node has forgotten any time that it had before a suspension.
-// That may be a moment late, except in the first epoch, which lacks the full protection of the quorum.
+// That may be a moment late.
 func (c *Clock) readRaw() rawtime.Instant {
 	e := &c.estimate
 	expires, offset := e.expires.Load(), e.offset.Load()
@@ -37,7 +37,7 @@ func (c *Clock) readRaw() rawtime.Instant {
 	}
 	now := rawtime.Now()
 	c.checkSuspensions()
-	if v := c.view.Load(); v != nil && v.number != firstEpoch && e.mu.TryLock() {
+	if e.mu.TryLock() {
 		defer e.mu.Unlock()
 		if time.Since(e.origin)-before <= maxReadingTime {
 			e.offset.Store(int64(now.Add(-before)))

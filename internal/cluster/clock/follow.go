@@ -106,11 +106,16 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 	return true
 }
 
-// An intervalRequest is how the timekeeper of a new term asks a node for its interval. A round of
-// the first epoch asks with term 0.
+// An intervalRequest is how the timekeeper of a new term asks a node for its interval.
 type intervalRequest struct{ term uint64 }
 
 func (s *intervalRequest) Wire(c *wire.Codec) { wire.Uint(c, &s.term) }
+
+// Urgent implements transport.Urgent.
+func (*intervalRequest) Urgent() bool { return true }
+
+// Urgent implements transport.Urgent.
+func (*reading) Urgent() bool { return true }
 
 func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *intervalRequest) (*reading, error) {
 	c.mu.Lock()
@@ -123,7 +128,7 @@ func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *inter
 	} else if next.sample.term != 0 { // a cold start counts on from this
 		r.Earliest = next.sample.at(rawtime.Now()).Earliest
 	}
-	if c.checkSuspensions() != next.suspensions || s.term == 0 && c.isSealed(firstEpoch) {
+	if c.checkSuspensions() != next.suspensions {
 		r = reading{}
 	}
 	return &r, nil

@@ -25,7 +25,7 @@ var (
 	})
 	epochNumber = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_clock_epoch",
-		Help: "The newest epoch of the time quorum that this node knows of. It is 0 until an upgrade to format version 6 has ended.",
+		Help: "The newest epoch of the time quorum that this node knows of. It is 0 while the cluster is being founded.",
 	})
 	isMember = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_clock_member",

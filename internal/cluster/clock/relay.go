@@ -38,7 +38,7 @@ func (r *relayReply) Wire(c *wire.Codec) {
 // the round may use none. Members are passed over, as they have work enough.
 func (c *Clock) chooseRelay(r *round) base.NodeID {
 	self, v := c.transport.Self(), c.view.Load()
-	if _, isMember := v.find(self); r.direct || isMember || v.number == firstEpoch {
+	if _, isMember := v.find(self); r.direct || isMember {
 		return 0
 	}
 	return firstOfGroup(self, c.rounds.schedule.groupSize, func(node base.NodeID) bool {
@@ -73,9 +73,6 @@ func (c *Clock) askRelay(ctx context.Context, relay base.NodeID, raise base.Time
 const maxLateRelays = 3
 
 func (c *Clock) answerRelay(ctx context.Context, _ base.NodeID, req *relayRequest) (*relayReply, error) {
-	if c.view.Load().number == firstEpoch { // whose rounds do not read the registers
-		return nil, ErrNoQuorum
-	}
 	c.want(req.raise)
 	c.rounds.mu.Lock()
 	r := c.joinNext(false, true)

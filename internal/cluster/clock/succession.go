@@ -39,7 +39,7 @@ var errTooFewMembers = errors.New("too few members of the time quorum answer")
 func (c *Clock) Joining() bool {
 	v := c.view.Load()
 	if v.number == firstEpoch {
-		return c.isSealed(firstEpoch)
+		return true
 	}
 	m, listed := v.find(c.transport.Self())
 	return listed && m.process != c.register.process
@@ -84,9 +84,6 @@ func (c *Clock) tend(ctx context.Context) {
 // reviewMembers is the timekeeper's task. It has the members follow the cluster.
 func (c *Clock) reviewMembers(ctx context.Context) {
 	for async.Sleep(ctx, c.plane.ScaleInterval(reviewInterval)) {
-		if c.plane.Version() < wire.V6 {
-			continue
-		}
 		v := c.view.Load()
 		if v.number != firstEpoch && fault.On("clock.keep-members") {
 			continue

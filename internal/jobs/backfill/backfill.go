@@ -59,7 +59,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/machine"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
@@ -94,7 +93,6 @@ type Config struct {
 	Store      *store.Store
 	Shards     *shard.Host
 	Txns       *txn.DB
-	Version    func() wire.Version // of the cluster
 
 	WorkerCommand []string // see bulk.Config
 }

@@ -11,7 +11,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/net/relay"
@@ -107,7 +106,7 @@ func (s *Service) newDispatcher(id jobID, table *catalog.Table, index *catalog.I
 	trimmed.Indexes = slices.Compact([]*catalog.Index{table.Primary(), index})
 	d := &dispatcher{
 		service: s, id: id, table: &trimmed, shards: shards, layout: s.config.Placement.Layout(), controls: controls,
-		hashing:      bulk.Hashing{ByWords: s.config.Version() >= wire.V6},
+		hashing:      bulk.Hashing{ByWords: true},
 		pollers:      make(map[base.NodeID]*groupPoller),
 		nodeCounters: make(map[base.NodeID]counters),
 		heard:        time.Now(),

@@ -8,7 +8,6 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 )
 
@@ -105,8 +104,6 @@ func (local *localWork) counters() counters {
 		Worked: local.service.governor.Worked() - local.workedBefore, Polls: local.polls.Load(), Pulls: local.pulls.Load(),
 		PulledBytes: local.pulledBytes.Load(), CopiedBytes: local.copiedBytes.Load(),
 	}
-	if local.service.config.Version() >= wire.V6 {
-		c.ScanTime, c.LoadTime = time.Duration(local.scanTime.Load()), time.Duration(local.loadTime.Load())
-	}
+	c.ScanTime, c.LoadTime = time.Duration(local.scanTime.Load()), time.Duration(local.loadTime.Load())
 	return c
 }

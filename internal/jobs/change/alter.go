@@ -12,7 +12,6 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
@@ -144,7 +143,7 @@ func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Sch
 		return 0, err
 	}
 	stored := *a
-	if a.Fills(t) && js.Plane.Version() >= wire.V6 {
+	if a.Fills(t) {
 		id, err := js.Sequences.NewID(ctx)
 		if err != nil {
 			return 0, err

@@ -12,7 +12,6 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
@@ -469,9 +468,6 @@ func (j *job) committer() uint64 { return uint64(j.Gate) << 1 }
 
 // gatewayHasGivenUp reports whether the gateway says that it no longer has the commit, as after a restart.
 func (r *run) gatewayHasGivenUp(ctx context.Context, j job) bool {
-	if r.Plane.Version() < wire.V6 {
-		return false
-	}
 	asking, cancel := context.WithTimeout(ctx, rereadInterval)
 	defer cancel()
 	reply, err := holdsMethod.Call(asking, r.Transport, j.Gateway, &holdsRequest{j.committer()})

@@ -85,7 +85,7 @@ func (js *Jobs) reindex(ctx context.Context, statement string, index catalog.Nam
 		return 0, err
 	}
 	next := old.Successor(hold.Schema)
-	next.InheritLocks(old, js.Plane.Version())
+	next.InheritLocks(old)
 	if revision > hold.Schema.Revision() {
 		next.SinceRevision = revision
 	}

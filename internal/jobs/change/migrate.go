@@ -221,7 +221,7 @@ func (m *migration) rebuild(ctx context.Context, index catalog.Name, revision wi
 		if id, err = m.reindex(ctx, statement, index, revision, keepsDuplicates, func(*pgerr.Error) {}); err == nil {
 			err = m.Wait(ctx, id)
 		}
-		if !pgerr.Is(err, pgerr.UniqueViolation) || m.Plane.Version() < wire.V6 {
+		if !pgerr.Is(err, pgerr.UniqueViolation) {
 			break
 		}
 		slog.Warn("a unique index has duplicates by its corrected values: it keeps them, refuses new ones, and is not read until they are removed and it gets a REINDEX",
@@ -263,7 +263,7 @@ func (m *migration) validateCheck(ctx context.Context, t *catalog.Table, check s
 	_, err := m.run(ctx, statement)
 	// A row also disproves a check if that raises an error on it.
 	isDisproof := pgerr.Is(err, pgerr.CheckViolation) || err != nil && strings.HasPrefix(string(pgerr.From(err).Code), "22")
-	if !isDisproof || m.Plane.Version() < wire.V6 {
+	if !isDisproof {
 		return err
 	}
 	slog.Warn("a row violates a check by its corrected values: the check becomes NOT VALID, and holds for new rows", "table", t.Name, "check", check)

@@ -37,14 +37,10 @@ type Stage struct {
 var ErrRolledBack = pgerr.New(pgerr.QueryCanceled, "the job's transaction was rolled back")
 
 // NewStage returns a Stage without a job, which its first Run begins. It must end in Release.
-func (js *Jobs) NewStage() (*Stage, error) {
-	if js.Plane.Version() < wire.V6 {
-		return nil, pgerr.Unsupported("a scan or a build inside a transaction, before every node has been upgraded,").
-			WithHint("Run the statement by itself, or finish the upgrade.")
-	}
+func (js *Jobs) NewStage() *Stage {
 	s := &Stage{jobs: js, holder: rand.Uint64() | 1}
 	js.holders.Store(s.holder, nil)
-	return s, nil
+	return s
 }
 
 // Serves reports whether the job is where a Staging expects it. Either may be nil.

@@ -22,7 +22,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/kv/txn"
@@ -44,13 +43,6 @@ type Service struct {
 	Spill  *spool.Space
 }
 
-func (s *Service) requireVersion() error {
-	if s.Plane.Version() < wire.V6 {
-		return pgerr.Unsupported("logical replication before every node is upgraded")
-	}
-	return nil
-}
-
 // list returns the records under a prefix.
 func list[R any](ctx context.Context, s *Service, prefix string) ([]R, error) {
 	reply, err := control.RetryIdempotent(s.Plane.Txn(ctx).Then(clientv3.OpGet(prefix, clientv3.WithPrefix())).Commit)
@@ -69,9 +61,6 @@ func list[R any](ctx context.Context, s *Service, prefix string) ([]R, error) {
 
 // update replaces a record by what change makes of it. Nil stands for none, and change may be called several times.
 func update[R any](ctx context.Context, s *Service, prefix, name string, change func(*R) (*R, error)) error {
-	if err := s.requireVersion(); err != nil {
-		return err
-	}
 	for key := prefix + name; ; {
 		read, err := control.RetryIdempotent(s.Plane.Txn(ctx).Then(clientv3.OpGet(key), clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())).Commit)
 		if err != nil {

@@ -94,9 +94,6 @@ func (s *Service) CreateSlot(ctx context.Context, name string, database catalog.
 	if err := checkSlotName(name); err != nil {
 		return nil, err
 	}
-	if err := s.requireVersion(); err != nil {
-		return nil, err
-	}
 	start, err := s.startOfLogs(ctx)
 	if err != nil {
 		return nil, err

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/storage/store"
@@ -33,7 +32,7 @@ func (d *driver) copySnapshot(ctx context.Context) error {
 	for d.parent.State.Resume != nil {
 		send := d.sendFiles
 		// A replica may ingest a part that is never logged. That is harmless only if the parent has lost nothing since.
-		if d.refills || d.Version() < wire.V6 {
+		if d.refills {
 			send = d.sendReplays
 		}
 		next, err := send(ctx)

@@ -33,7 +33,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/ticker"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard"
@@ -57,7 +56,6 @@ type Config struct {
 	Dir         string // on the store's file system
 	Definitions func(context.Context) (Definitions, error)
 	NewWorker   func() *pace.Worker
-	Version     func() wire.Version // the cluster's
 }
 
 // A Service drives the splits of the shards that one node leads.

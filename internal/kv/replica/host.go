@@ -16,7 +16,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/ticker"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica/loadbalance"
 	"ledgerline/internal/kv/replica/snapstream"
 	"ledgerline/internal/net/transport"
@@ -75,8 +74,6 @@ type Config struct {
 
 	// NewMachine makes a group's Machine from what the store holds.
 	NewMachine func(*Group) (Machine, error)
-	// Version returns the cluster version, without blocking.
-	Version func() wire.Version
 	// Fit reports, without blocking, whether this node can serve. While it cannot, it transfers its
 	// leaderships to peers that can.
 	Fit func() bool

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 )
 
 // With hundreds of groups, heartbeats would be most of a node's work. So a leader whose group is as it should be
@@ -44,7 +43,7 @@ func (h *Host) quiescentTicks(now int64) int64 {
 			ticks = 0
 		}
 	}
-	if ticks < 2 || h.lastFit.Load() != now || h.stopping.Load() || h.config.Version() < wire.V6 {
+	if ticks < 2 || h.lastFit.Load() != now || h.stopping.Load() {
 		return 0
 	}
 	return ticks

@@ -97,9 +97,7 @@ type shunner struct {
 func (h *Host) keepShunning() {
 	s := shunner{Host: h, answeredAt: map[base.NodeID]int64{}}
 	for (h.config.Shun || len(h.shunning.Load().peers) > 0) && async.Sleep(h.ctx, shunInterval) {
-		if h.config.Version() >= wire.V6 {
-			s.shun(s.silentPeers())
-		}
+		s.shun(s.silentPeers())
 	}
 }
 

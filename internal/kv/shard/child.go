@@ -56,7 +56,7 @@ func (l *leader) activate(ctx context.Context, inherited *Inheritance) error {
 	}
 	l.highest, l.fence = max(l.highest, inherited.ReadLeaseEnd, inherited.SafePoint), max(l.fence, inherited.Fence)
 	l.oldestAccepted, l.searchesFrom, l.unlockedAt = max(l.oldestAccepted, inherited.OldestAccepted), l.highest, l.highest
-	l.locks = newLockTable(inherited.locks) // a child that is filling grants none of its own
+	l.locks = locktable.New(inherited.locks) // a child that is filling grants none of its own
 	l.endLease()
 	if err := l.proposeAndWait(ctx, &command{Activation: inherited}); err != nil {
 		return err

@@ -41,7 +41,7 @@ func TestAChildGrantsNoLockWhileASuccessorWouldStartFromTheInheritedOnes(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	txn, parent := shardapi.ID{Time: now.Latest, Gateway: 1}, newLockTable(nil)
+	txn, parent := shardapi.ID{Time: now.Latest, Gateway: 1}, locktable.New[shardapi.ID](nil)
 	parent.TryAcquire(1, []byte("inherited"), locktable.Request[shardapi.ID]{Txn: txn})
 	parent.Confirm(txn)
 

@@ -27,7 +27,7 @@ func (l *leader) lockedOut(in *intent) *shardapi.Refusal {
 		if w.Expect == shardapi.Tentative {
 			after = locktable.Prepared
 		}
-		if latched && (l.locks.Blocks(span.Index, span.Start, a.Txn, after) || l.isLockedAsOlder(in, span)) || l.isMarkLocked(&w, a.Txn) || l.hasRival(&w, a.Txn) {
+		if latched && (l.locks.Blocks(span.Index, span.Start, a.Txn, after) || l.isLockedAsOlder(in, span)) || l.hasRival(&w, a.Txn) {
 			refusal := &shardapi.Refusal{Reason: shardapi.LockHeld, Key: shardapi.Key{Shard: l.id, Index: w.Index, Bytes: w.Bytes}}
 			if w.IsUniquePut() {
 				refusal.Other = span.Start
@@ -206,11 +206,8 @@ func (l *leader) awaitPast(ctx context.Context, at base.Timestamp) error {
 // stillHolds reports whether a transaction has the locks that a reply would let it rely on.
 func (l *leader) stillHolds(req *shardapi.LockRequest, reply *shardapi.LockReply) bool {
 	for i := range reply.Locked {
-		target, key := &req.Locks[i], req.Locks[i].Bytes
-		if target.Mode == shardapi.KeyShare {
-			key = req.Txn.AppendTo(slices.Clip(key))
-		}
-		if target.NeedsConfirming(&reply.Locked[i]) && !l.locks.Has(target.Index, key, req.Txn, tableMode(target.Mode)) {
+		target := &req.Locks[i]
+		if target.NeedsConfirming(&reply.Locked[i]) && !l.locks.Has(target.Index, target.Bytes, req.Txn, tableMode(target.Mode)) {
 			return false
 		}
 	}

@@ -18,14 +18,7 @@ import (
 // Unchanged since it last looked for rows that refer to the key.
 //
 // The lock of the parent's row makes the two kinds of transaction wait for each other, instead of finding out at
-// their commits. Before wire.V6, which has its modes, a lock on the mark does so.
-
-// newLockTable returns a table with the locks that an earlier leader has transferred.
-func newLockTable(transferred []locktable.Held[shardapi.ID]) *locktable.Table[shardapi.ID] {
-	t := locktable.New(transferred)
-	t.RestoreShares(store.ReferenceIndex, func(txn shardapi.ID) []byte { return txn.AppendTo(nil) })
-	return t
-}
+// their commits.
 
 // addsOrRemoves reports whether the intent may change whether one of some keys is present.
 func (in *intent) addsOrRemoves(keys prefixList) bool {
@@ -74,40 +67,16 @@ func (l *leader) admitSearches(in *intent) error {
 	return &shardapi.Refusal{Reason: shardapi.Changed, Key: shardapi.Key{Shard: l.id, Index: store.ReferenceIndex}, Seen: l.searchesFrom}
 }
 
-// isMarkLocked reports whether a write would delete a reference mark that another transaction has
-// locked. One that shared the mark before that is waited for, so it may go on.
-func (l *leader) isMarkLocked(w *shardapi.Write, txn shardapi.ID) bool {
-	return w.Index == store.ReferenceIndex && w.Op == shardapi.Delete &&
-		l.locks.Blocks(w.Index, w.Bytes, txn, locktable.Ended) && !l.locks.Shares(w.Index, w.Bytes, txn.AppendTo(nil))
-}
-
 // lockInMode is lockOne for the modes that are not those of a row.
 func (l *leader) lockInMode(ctx context.Context, request locktable.Request[shardapi.ID], target shardapi.Lock) (entry shardapi.LockedEntry, holder shardapi.ID, err error) {
 	txn := request.Txn
-	switch target.Mode {
-	case shardapi.KeyShare:
-		blocked := l.isMarkLocked(&shardapi.Write{Key: target.Key, Op: shardapi.Delete}, txn)
-		if blocked {
-			if holder, err := l.acquire(ctx, target.Key, request, true); err != nil || holder != txn {
-				return shardapi.LockedEntry{Skipped: true}, holder, err
-			}
-		}
-		l.locks.ShareMark(target.Index, target.Bytes, txn.AppendTo(nil), txn, blocked)
-		return entry, txn, nil
-	case shardapi.IfFree:
+	if target.Mode == shardapi.IfFree {
 		entry, err = l.readLocked(ctx, target)
 		if err != nil || entry.Time != 0 {
 			return entry, txn, err
 		}
 		if holder, err := l.acquireAll(ctx, target, request, true); err != nil || holder != txn {
 			return shardapi.LockedEntry{Skipped: true}, holder, err
-		}
-	case shardapi.KeyRemove:
-		for key := target.Key; key.Bytes != nil; key.Bytes = l.locks.NextShare(target.Index, target.Bytes, txn) {
-			if holder, err := l.acquire(ctx, key, request, true); err != nil || holder != txn {
-				return shardapi.LockedEntry{Skipped: true}, holder, err
-			}
-			request.MayDeadlock = true
 		}
 	}
 	entry, err = l.readLocked(ctx, target)

@@ -48,7 +48,7 @@ func TestAParentIsNotSealedWithMoreLocksThanItCanHandOn(t *testing.T) {
 
 	// Requests that were under way at the seal may still add locks.
 	host.ifLeader(0, lockTenMegabytes)
-	if inherited, err := parent.Inheritance(); err != nil || !newLockTable(inherited.locks).HasConfirmed(txn) {
+	if inherited, err := parent.Inheritance(); err != nil || !locktable.New(inherited.locks).HasConfirmed(txn) {
 		t.Errorf("the children lack the transaction's locks: %v", err)
 	}
 }

@@ -227,10 +227,10 @@ type LockMode uint8
 const (
 	Exclusive LockMode = iota // of a row, it is FOR NO KEY UPDATE
 
-	KeyShare  // of a reference mark: keeps out KeyRemove
-	KeyRemove // of a reference mark: keeps out both, and commits that delete the mark without KeyShare
-	Peek      // takes no lock, and returns the entry without its value; under a prefix of marks, the key of one
-	IfFree    // of a unique value: Exclusive, unless a row has the value, whose lock then stands for it
+	_ // these two were for the locks on reference marks, before wire.V6
+	_
+	Peek   // takes no lock, and returns the entry without its value; under a prefix of marks, the key of one
+	IfFree // of a unique value: Exclusive, unless a row has the value, whose lock then stands for it
 
 	// These are a row's other modes, and are new in wire.V6. See locktable.Mode.
 	ForUpdate
@@ -278,8 +278,7 @@ func (l *Lock) Wire(c *wire.Codec) {
 // must confirm. That of a free key or a unique value is confirmed in another way: see KeyIndex,
 // and Write.ChecksFreeKey for one that the transaction has given up by then.
 func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
-	ofRow := l.IsOfRow() && entry.Time != 0
-	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)
+	return !entry.Skipped && l.IsOfRow() && entry.Time != 0
 }
 
 // TookFreeKey reports whether a lock, which was answered with an entry, is now held on a key or a unique value that no row has.

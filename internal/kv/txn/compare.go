@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/shardapi"
-	"ledgerline/internal/net/transport"
 )
 
 const (
@@ -158,9 +156,6 @@ func (c *comparison) announce(ctx context.Context, lost []base.ShardID) bool {
 
 // mark has the announced losses remembered, each once no later loss of its shard could pass for it.
 func (c *comparison) mark(ctx context.Context) {
-	if !c.losses.canMark() {
-		return
-	}
 	requests := c.unmarked
 	c.unmarked = nil
 	for i, reply := range c.call(ctx, requests) {
@@ -237,7 +232,7 @@ func (c *comparison) call(ctx context.Context, requests []shard.CompareRequest) 
 	}
 	replies, errs := make([]*shard.CompareReply, len(requests)), make([]error, len(requests))
 	inParallel(len(requests), func(i int) {
-		replies[i], errs[i] = route(ctx, c.db, requests[i].Shard, compareMethod{}, &requests[i], routeOptions{repeatable: true, blocksOthers: true})
+		replies[i], errs[i] = route(ctx, c.db, requests[i].Shard, shard.CompareMethod, &requests[i], routeOptions{repeatable: true, blocksOthers: true})
 	})
 	for i, err := range errs {
 		id := requests[i].Shard
@@ -253,23 +248,4 @@ func (c *comparison) call(ctx context.Context, requests []shard.CompareRequest) 
 		}
 	}
 	return replies
-}
-
-var errEarlierRelease = errors.New("the shard's leader runs an earlier release")
-
-// compareMethod is shard.CompareMethod, but tells a node of an earlier release, which refuses that, from one that is down.
-type compareMethod struct{}
-
-func (compareMethod) Call(ctx context.Context, t *transport.Transport, node base.NodeID, req *shard.CompareRequest) (*shard.CompareReply, error) {
-	reply, err := shard.CompareMethod.Call(ctx, t, node, req)
-	if !errors.Is(err, transport.ErrNotSent) {
-		return reply, err
-	}
-	redirect, err := shardapi.IsLeaderMethod.Call(ctx, t, node, &shardapi.Reference{Shard: req.Shard})
-	if err != nil {
-		return nil, err
-	} else if !redirect.Redirected {
-		return nil, errEarlierRelease
-	}
-	return &shard.CompareReply{Redirect: *redirect}, nil
 }

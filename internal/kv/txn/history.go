@@ -85,9 +85,6 @@ func (r Retention) SetPeriod(ctx context.Context, period time.Duration) error {
 	if period < minPeriod || period > maxRetentionDuration {
 		return pgerr.New(pgerr.InvalidParameterValue, "the retention must be between %v and %v", minPeriod, maxRetentionDuration)
 	}
-	if r.Plane.Version() < wire.V6 {
-		return pgerr.Unsupported("changing the retention before every node is upgraded")
-	}
 	_, err := r.Plane.Put(ctx, periodKey, fmt.Sprint(int64(period)))
 	return err
 }
@@ -95,7 +92,7 @@ func (r Retention) SetPeriod(ctx context.Context, period time.Duration) error {
 // NoteShortage makes history give way for a while. Snapshots that are open or retained do not.
 func (r Retention) NoteShortage(ctx context.Context) error {
 	now, err := r.DB.clock.Now()
-	if err != nil || r.Plane.Version() < wire.V6 {
+	if err != nil {
 		return err
 	}
 	lasts := r.Plane.ScaleInterval(shortageIntervals * ShortageInterval)

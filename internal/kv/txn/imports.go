@@ -99,16 +99,14 @@ func (p *proposer) propose(ctx context.Context, safePoint base.Timestamp) (base.
 			live = append(live, node.ID)
 		}
 	}
-	allAnswer, leasePeriod := p.plane.Version() >= wire.V6, p.plane.Cluster().LeasePeriod
-	if allAnswer {
-		asking, cancel := context.WithTimeout(ctx, leasePeriod)
-		defer cancel()
-		for _, answer := range proposeMethod.CallAll(asking, p.db.transport, live, &proposal{safePoint, reply.Header.Revision}) {
-			if answer.Err == nil {
-				safePoint = min(safePoint, answer.Reply.SafePoint)
-			}
-			allAnswer = allAnswer && answer.Err == nil
+	allAnswer, leasePeriod := true, p.plane.Cluster().LeasePeriod
+	asking, cancel := context.WithTimeout(ctx, leasePeriod)
+	defer cancel()
+	for _, answer := range proposeMethod.CallAll(asking, p.db.transport, live, &proposal{safePoint, reply.Header.Revision}) {
+		if answer.Err == nil {
+			safePoint = min(safePoint, answer.Reply.SafePoint)
 		}
+		allAnswer = allAnswer && answer.Err == nil
 	}
 	for len(p.recent) > 0 && time.Since(p.recent[0].at) >= leasePeriod {
 		p.aged, p.recent = p.recent[0].safePoint, p.recent[1:]

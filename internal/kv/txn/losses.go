@@ -10,7 +10,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
-	"ledgerline/internal/base/wire"
 )
 
 // Losses announces that shards have lost commits, and remembers until when. Their partners go on naming
@@ -18,7 +17,6 @@ import (
 type Losses struct {
 	KV       clientv3.KV
 	Announce func(context.Context) error
-	Version  func() wire.Version // of the cluster; nil for the newest
 }
 
 func lossKey(id base.ShardID) string { return fmt.Sprint("losses/", id) }
@@ -46,9 +44,6 @@ func (l Losses) announce(ctx context.Context) bool {
 	}
 	return true
 }
-
-// canMark reports whether every leader stores a receipt for a shard.LossMark. One of an earlier version answers without.
-func (l Losses) canMark() bool { return l.Version == nil || l.Version() >= wire.V6 }
 
 // remember sets a shard's knownBefore, to a time from before an announcement. The shard must have that time's shard.LossMark.
 func (l Losses) remember(ctx context.Context, id base.ShardID, before base.Timestamp) error {

@@ -8,7 +8,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica/replicatest"
 )
 
@@ -21,25 +20,6 @@ type countingKV struct {
 func (kv *countingKV) Put(context.Context, string, string, ...clientv3.OpOption) (*clientv3.PutResponse, error) {
 	kv.puts++
 	return nil, nil
-}
-
-// The trap: a leader of the last release answers a loss's mark and stores no receipt. Were the loss
-// remembered on its word, a second would pass for it.
-func TestTrapALossIsNotRememberedBeforeTheUpgradeHasEnded(t *testing.T) {
-	c := startWith(t, replicatest.Options{Nodes: 1, Shards: 1})
-	c.eventually("a write", func() bool { _, err := c.commit(1, put(key(0, "k"), "v")); return err == nil })
-	kv, version := new(countingKV), wire.V5
-	compared := comparison{
-		db: c.db(1), led: map[base.ShardID]bool{}, lastLed: map[base.ShardID]time.Time{},
-		losses: Losses{KV: kv, Announce: func(context.Context) error { return nil }, Version: func() wire.Version { return version }},
-	}
-	compared.announce(c.ctx, []base.ShardID{0})
-	compared.mark(c.ctx)
-	if kv.puts > 0 {
-		t.Fatal("the loss is remembered at version 5")
-	}
-	version = wire.V6
-	c.eventually("the loss is remembered", func() bool { compared.mark(c.ctx); return kv.puts > 0 })
 }
 
 // The trap: the commit is older than the announcement of an earlier loss, so no comparison takes its loss for news.

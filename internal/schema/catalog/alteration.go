@@ -6,7 +6,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -77,9 +76,7 @@ func (a *Alteration) Fold(env *expr.Env, t *Table) (err error) {
 	}
 	for i := 0; i < len(a.Conversions) && err == nil; i++ {
 		a.Conversions[i].Value, err = a.Conversions[i].Value.Fold(env)
-		if env.Version >= wire.V6 {
-			a.Conversions[i].Now = env.TransactionTime.UnixMicro()
-		}
+		a.Conversions[i].Now = env.TransactionTime.UnixMicro()
 	}
 	for i := 0; i < len(a.Asserts) && err == nil; i++ {
 		a.Asserts[i].Expr, err = foldAssert(env, a.Asserts[i].Expr)
@@ -91,7 +88,7 @@ func (a *Alteration) Fold(env *expr.Env, t *Table) (err error) {
 // The job does not keep writers out, so a row may be younger than the statement.
 func foldAssert(env *expr.Env, check *expr.Expr) (*expr.Expr, error) {
 	then, err := check.Fold(env)
-	if err != nil || env.Version < wire.V6 || !check.Contains((*expr.Expr).IsNow) {
+	if err != nil || !check.Contains((*expr.Expr).IsNow) {
 		return then, err
 	}
 	later, err := check.FoldButNow(env)
@@ -267,32 +264,30 @@ func (t *Table) LacksDefaults(stored int) bool {
 }
 
 // CannotFill reports whether a row with that many columns lacks a volatile default that has since been dropped or replaced.
-// unmarked says that LaterDefault may be missing where it is due. A default that is still volatile is then taken for the first.
-func (t *Table) CannotFill(stored int, unmarked bool) bool {
+func (t *Table) CannotFill(stored int) bool {
 	return slices.ContainsFunc(t.Columns[min(stored, len(t.Columns)):], func(c Column) bool {
-		return c.Filled && (c.LaterDefault || c.Default == nil && c.Sequence == nil || unmarked && c.Default != nil && c.Default.Volatility() != expr.Volatile)
+		return c.Filled && (c.LaterDefault || c.Default == nil && c.Sequence == nil)
 	})
 }
 
 // MayHaveLostDefault reports whether a row with that many columns, from before t was Rewritten, may lack a volatile
 // default that has since been converted, or read by a conversion and dropped.
 // The catalog no longer has the default that the conversion expects.
-// unmarked says that LaterDefault may be missing where it is due.
-func (t *Table) MayHaveLostDefault(stored int, unmarked bool) bool {
+func (t *Table) MayHaveLostDefault(stored int) bool {
 	mayHaveBeenFilled := func(slot int) bool { // a dropped column no longer says
 		c := &t.Columns[slot]
 		return slot >= stored && c.Dropped && (c.Missing == nil || c.Missing.Value.IsNull())
 	}
 	for i, c := range t.Rewritten.Conversions {
 		column, missing := &t.Columns[c.Slot], t.Rewritten.Missing[i]
-		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil || column.LaterDefault || unmarked) {
+		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil || column.LaterDefault) {
 			return true
 		}
 		if slices.ContainsFunc(c.Value.Columns(), mayHaveBeenFilled) {
 			return true
 		}
 	}
-	return t.CannotFill(stored, unmarked)
+	return t.CannotFill(stored)
 }
 
 // abandonAlteration ends a failed Alteration. If rows may have been given values for its new columns,

@@ -5,15 +5,14 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 )
 
 // LockName returns the id under which an index's unique values are locked, however often REINDEX has replaced it.
 func (ix *Index) LockName() base.IndexID { return cmp.Or(ix.LockedAs, ix.ID) }
 
-// InheritLocks makes the locks on an index's unique values count in its Successor. version is the cluster's.
-func (ix *Index) InheritLocks(old *Index, version wire.Version) {
-	if ix.Unique && version >= wire.V6 {
+// InheritLocks makes the locks on an index's unique values count in its Successor.
+func (ix *Index) InheritLocks(old *Index) {
+	if ix.Unique {
 		ix.LockedAs = old.LockName()
 	}
 }

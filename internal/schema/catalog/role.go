@@ -154,14 +154,6 @@ type RoleChange struct {
 	Default     *DefaultChange `json:",omitempty"`
 }
 
-// Downgrade prepares a change for a cluster below wire.V6, and reports whether it means the same there.
-func (c *RoleChange) Downgrade() bool {
-	if c.CreateDB != nil && !*c.CreateDB {
-		c.CreateDB = nil
-	}
-	return c.CreateDB == nil && c.Join == nil && c.Leave == nil && c.Set == nil && c.Default == nil
-}
-
 // ChangeRole makes a change, or returns why it cannot and leaves the edit as it is.
 func (e *Edit) ChangeRole(change RoleChange) error {
 	s := e.next

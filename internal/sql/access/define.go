@@ -17,9 +17,6 @@ import (
 // checked by package ddl: CREATE where an object is made, and the ownership of types, schemas and databases.
 
 type definition struct {
-	// Defines says that the statement is DDL. Earlier releases allow that only to superusers.
-	Defines bool
-
 	owned      []*pg.RangeVar
 	referred   []*pg.RangeVar // by its foreign keys
 	replaced   *pg.RangeVar

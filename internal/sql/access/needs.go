@@ -69,7 +69,6 @@ func NeedsOf(statement *pg.Node) *Needs {
 			n.ownPassword = &roleSpec{s.AlterRoleStmt.Role}
 		}
 	default:
-		n.Defines = true
 		if !n.define(statement) {
 			n.superuser = true
 		}
@@ -106,7 +105,6 @@ func (n *Needs) walk(part proto.Message, privileges catalog.Privileges) {
 	case *pg.CommonTableExpr:
 		n.withQueries = append(n.withQueries, node.Ctename)
 	case *pg.IntoClause:
-		n.Defines = true
 		return
 	case *pg.MergeStmt:
 		n.superuser = true

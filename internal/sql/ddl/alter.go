@@ -155,9 +155,6 @@ func (a *alterer) apply(command *pg.AlterTableCmd) error {
 	case pg.AlterTableType_AT_ReplicaIdentity: // the whole row has the columns of any index
 		kind := command.Def.GetReplicaIdentityStmt().IdentityType
 		a.table.FullIdentity = kind == "f" || kind == "i"
-		if a.table.FullIdentity {
-			return a.checkUpgraded("REPLICA IDENTITY")
-		}
 		return nil
 	case pg.AlterTableType_AT_ClusterOn:
 		return nil // it only instructs CLUSTER, which is refused

@@ -6,7 +6,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/value/datum"
@@ -88,7 +87,7 @@ func (a *alterer) changeDefault(slot int, command *pg.AlterTableCmd) error {
 		a.Edit.Put(kept)
 	}
 	column.Default, column.Written, column.Sequence = nil, nil, nil
-	column.LaterDefault = column.Filled && a.Env.Version >= wire.V6
+	column.LaterDefault = column.Filled
 	if command.Def == nil {
 		return nil
 	}

@@ -37,7 +37,7 @@ func (c *Context) comment(s *pg.CommentStmt) error {
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		return c.commentOnPart(s, commentOnConstraint)
 	case pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_DATABASE:
-		return c.describeScope(s.Objtype, s.Object, "a comment", func(t *catalog.Table) { t.Comment = s.Comment })
+		return c.describeScope(s.Objtype, s.Object, func(t *catalog.Table) { t.Comment = s.Comment })
 	case pg.ObjectType_OBJECT_EXTENSION:
 		return c.commentOnExtension(s.Object.GetString_().GetSval())
 	}

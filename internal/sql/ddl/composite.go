@@ -31,7 +31,7 @@ func (c *Context) createComposite(s *pg.CompositeTypeStmt) error {
 	if len(t.Columns) == 0 {
 		return pgerr.Unsupported("a composite type without fields")
 	}
-	if err := cmp.Or(c.checkUpgraded("a composite type"), c.checkTypeName(name), t.CheckColumns()); err != nil {
+	if err := cmp.Or(c.checkTypeName(name), t.CheckColumns()); err != nil {
 		return err
 	}
 	return c.addObject(t)

@@ -9,7 +9,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
@@ -89,7 +88,7 @@ func (c *Context) bindForeignKey(t *catalog.Table, w writtenKey) (fk catalog.For
 	if fk.ParentColumns, err = referencedColumns(parent, syntax.Names(w.PkAttrs)); err != nil {
 		return fk, err
 	}
-	if keys := parent.KeysOn(fk.ParentColumns); len(keys) > 0 && c.Env.Version >= wire.V6 {
+	if keys := parent.KeysOn(fk.ParentColumns); len(keys) > 0 {
 		fk.Index = keys[0].Lineage()
 		if len(w.PkAttrs) == 0 {
 			fk.Index = parent.Primary().Lineage()
@@ -133,7 +132,7 @@ func (c *Context) checkForeignKey(fk *catalog.ForeignKey, child, parent *catalog
 		own, referred := child.Columns[slot], parent.Columns[fk.ParentColumns[i]]
 		switch {
 		case haveSameKeys(own.Type, referred.Type):
-		case own.Type.IsInteger() && referred.Type.Is(datum.Numeric) && c.Env.Version >= wire.V6: // see catalog.Comparable
+		case own.Type.IsInteger() && referred.Type.Is(datum.Numeric): // see catalog.Comparable
 		case expr.CoercionOf(own.Type, referred.Type) == expr.Implicit:
 			return pgerr.Unsupported("a foreign key from %s to %s", own.Type.Base(), referred.Type.Base())
 		default:

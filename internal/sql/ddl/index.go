@@ -7,22 +7,17 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 )
 
-var errUniqueOptions = pgerr.Unsupported("NULLS NOT DISTINCT, or a deferrable unique constraint, before every node has been upgraded")
-
 // Index returns the index on t that s defines.
 func Index(s *pg.IndexStmt, t *catalog.Table, binder *bind.Binder) (_ *catalog.Index, err error) {
-	switch err := checkMethod(s, binder.Version); {
+	switch err := checkMethod(s); {
 	case err != nil:
 		return nil, err
-	case s.NullsNotDistinct && binder.Version < wire.V6:
-		return nil, errUniqueOptions
 	case s.TableSpace != "":
 		return nil, pgerr.Unsupported("a tablespace")
 	}
@@ -151,7 +146,7 @@ func (c *Context) reindex(s *pg.ReindexStmt) error {
 			next := old.Successor(c.Schema())
 			next.Name, next.Replaces, next.Constraint, next.Comment, next.ConstraintComment = old.Name, 0, old.Constraint, old.Comment, old.ConstraintComment
 			next.Origin = c.Schema().OriginAfter(t.ID, old)
-			next.InheritLocks(old, c.Env.Version)
+			next.InheritLocks(old)
 			next.Revise(min(c.Schema().Revision(), c.Env.Version))
 			a.table.Indexes[i] = next
 		}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -22,7 +21,7 @@ var builtAs = map[string]string{"btree": "btree", "hash": "btree", "brin": "btre
 var methodOptions = map[string][]string{"gin": {"fastupdate", "gin_pending_list_limit"}, "brin": {"pages_per_range", "autosummarize"}, "gist": {"buffering"}}
 
 // checkMethod refuses what an index's access method cannot do.
-func checkMethod(s *pg.IndexStmt, version wire.Version) error {
+func checkMethod(s *pg.IndexStmt) error {
 	lacks := func(what string) error {
 		return pgerr.New(pgerr.FeatureNotSupported, "access method %q does not support %s", s.AccessMethod, what)
 	}
@@ -35,8 +34,6 @@ func checkMethod(s *pg.IndexStmt, version wire.Version) error {
 		return lacks("unique indexes")
 	case len(s.IndexIncludingParams) > 0:
 		return lacks("included columns")
-	case builtAs[s.AccessMethod] == "gin" && version != 0 && version < wire.V6:
-		return pgerr.New(pgerr.NotInPrerequisiteState, "an inverted index cannot be built until every node has been upgraded")
 	}
 	for _, item := range s.IndexParams {
 		if element := item.GetIndexElem(); element.Ordering != pg.SortByDir_SORTBY_DEFAULT {

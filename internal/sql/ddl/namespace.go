@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/plan"
@@ -59,14 +58,6 @@ func (c *Context) newObject(name catalog.Name) *catalog.Table {
 	return t
 }
 
-// checkUpgraded refuses what a node of an earlier release would misread.
-func (c *Context) checkUpgraded(what string) error {
-	if c.Env.Version < wire.V6 {
-		return pgerr.Unsupported("%s before every node has been upgraded", what).WithHint("Finish the upgrade.")
-	}
-	return nil
-}
-
 // checkScopeName refuses the name of a new namespace or database.
 func (c *Context) checkScopeName(name catalog.Name) error {
 	switch taken := c.Schema().Has(name); {
@@ -78,7 +69,7 @@ func (c *Context) checkScopeName(name catalog.Name) error {
 	case taken, slices.Contains(builtInSchemas, name.Local):
 		return pgerr.New(pgerr.DuplicateSchema, "schema %q already exists", name)
 	}
-	return c.checkUpgraded("another schema or database")
+	return nil
 }
 
 func (c *Context) createSchema(s *pg.CreateSchemaStmt) error {
@@ -114,19 +105,16 @@ func (c *Context) ownScope(kind pg.ObjectType, name string) (t *catalog.Table, e
 	return t, c.User.CheckOwns(c.Schema(), t)
 }
 
-// describeScope sets a comment or an owner. A dump may do that during an upgrade too, when it cannot be stored.
-func (c *Context) describeScope(kind pg.ObjectType, name *pg.Node, what string, change func(*catalog.Table)) error {
+// describeScope sets a comment or an owner.
+func (c *Context) describeScope(kind pg.ObjectType, name *pg.Node, change func(*catalog.Table)) error {
 	t, err := c.ownScope(kind, name.GetString_().GetSval())
-	switch {
-	case err != nil:
-	case c.Env.Version < wire.V6:
-		c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "%s of %q is not kept", what, t.Name))
-	default:
-		t = t.ChangeScope(func(*catalog.Scope) {})
-		change(t)
-		c.Edit.Put(t)
+	if err != nil {
+		return err
 	}
-	return err
+	t = t.ChangeScope(func(*catalog.Scope) {})
+	change(t)
+	c.Edit.Put(t)
+	return nil
 }
 
 func (c *Context) renameScope(s *pg.RenameStmt) error {
@@ -155,7 +143,7 @@ func (c *Context) dropSchemas(s *pg.DropStmt) error {
 		case !cascades(s.Behavior) && len(c.Schema().Members(t.Inside())) > 0:
 			err = errDependent("schema "+name, c.Schema().Members(t.Inside())[0])
 		default:
-			err = cmp.Or(c.checkUpgraded("DROP SCHEMA"), c.dropNamespace(t))
+			err = c.dropNamespace(t)
 		}
 		if err != nil {
 			return err
@@ -259,12 +247,6 @@ func (c *Context) grantOnScopes(s *pg.GrantStmt) error {
 		}
 		privileges, err := access.PrivilegesOf(s, t.Grantable())
 		if err != nil {
-			return err
-		}
-		if err := c.checkUpgraded("this privilege"); err != nil {
-			if s.IsGrant && privileges&^t.Scope.Everyone == 0 {
-				continue
-			}
 			return err
 		}
 		c.Edit.Put(t.ChangeScope(func(scope *catalog.Scope) { scope.ACL = scope.ACL.With(grantees, privileges, s.IsGrant) }))

@@ -69,7 +69,7 @@ func (c *Context) alterRelationOwner(s *pg.AlterTableStmt) error {
 // alterOwner runs OWNER TO on what is not a relation.
 func (c *Context) alterOwner(s *pg.AlterOwnerStmt) error {
 	if s.ObjectType == pg.ObjectType_OBJECT_SCHEMA && s.Newowner.Rolename == "pg_database_owner" {
-		return c.describeScope(s.ObjectType, s.Object, "an owner", func(t *catalog.Table) { t.Owner, t.Scope.OfDatabaseOwner = 0, true })
+		return c.describeScope(s.ObjectType, s.Object, func(t *catalog.Table) { t.Owner, t.Scope.OfDatabaseOwner = 0, true })
 	}
 	owner, err := c.owner(s.Newowner)
 	if err != nil {
@@ -79,7 +79,7 @@ func (c *Context) alterOwner(s *pg.AlterOwnerStmt) error {
 	case pg.ObjectType_OBJECT_TYPE:
 		return c.changeEnum(s.Object.GetList().Items, func(t *catalog.Table) { t.Owner = owner })
 	case pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_DATABASE:
-		return c.describeScope(s.ObjectType, s.Object, "an owner", func(t *catalog.Table) { t.Owner, t.Scope.OfDatabaseOwner = owner, false })
+		return c.describeScope(s.ObjectType, s.Object, func(t *catalog.Table) { t.Owner, t.Scope.OfDatabaseOwner = owner, false })
 	}
 	return pgerr.Unsupported("ALTER %s ... OWNER TO", kindOf(s.ObjectType))
 }

@@ -100,7 +100,7 @@ func (b *tableBuilder) keepWritten(column *catalog.Column, text *pg.Node) error 
 }
 
 func (b *tableBuilder) noteWritten(column *catalog.Column, written *expr.Expr) {
-	if written.Op == expr.Const && column.Default.Op == expr.Const && written.Value != column.Default.Value && b.Env.Version >= wire.V6 {
+	if written.Op == expr.Const && column.Default.Op == expr.Const && written.Value != column.Default.Value {
 		column.Written = written
 	}
 }

@@ -3,8 +3,6 @@ package ddl
 import (
 	"slices"
 
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -60,9 +58,6 @@ func (a *alterer) checkRetypedKey(r catalog.Reference, slots []int) error {
 		conversion, was := a.conversionOf(slot), a.old.Columns[slot].Type
 		if conversion == nil {
 			continue
-		}
-		if a.Env.Version < wire.V6 {
-			return pgerr.Unsupported("converting a column of foreign key %q before every node has been upgraded", r.Name)
 		}
 		conversion.Keeps = &catalog.KeptKey{Constraint: r.Name, Type: was}
 		if other.ID != a.table.ID && !haveSameKeys(was, a.table.Columns[slot].Type) {

@@ -30,9 +30,6 @@ func errDuplicateRoutine(r *catalog.Routine) error {
 }
 
 func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
-	if err := c.checkUpgraded("a function"); err != nil {
-		return err
-	}
 	name, err := c.place(bind.RelationName(s.Funcname))
 	if err != nil {
 		return err

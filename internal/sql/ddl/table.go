@@ -12,7 +12,6 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -169,9 +168,6 @@ func (b *tableBuilder) columnType(def *pg.ColumnDef, name string) (t datum.Type,
 	if err == nil && def.CollClause != nil {
 		collation, err = bind.Collation(def.CollClause, t)
 	}
-	if collation != "" && b.Env.Version < wire.V6 {
-		err = pgerr.Unsupported("a column with a collation before every node has been upgraded")
-	}
 	return t, collation, cmp.Or(err, checkColumnTypes(catalog.Column{Name: name, Type: t}))
 }
 
@@ -263,8 +259,6 @@ var errDeferrable = pgerr.Unsupported("DEFERRABLE with PRIMARY KEY or USING INDE
 
 func (b *tableBuilder) addKey(c constraint) error {
 	switch {
-	case c.NullsNotDistinct && b.Env.Version < wire.V6:
-		return errUniqueOptions
 	case c.Indexname != "":
 		return pgerr.New(pgerr.FeatureNotSupported, "cannot use an existing index in CREATE TABLE")
 	case c.Indexspace != "":
@@ -314,7 +308,7 @@ func (b *tableBuilder) addExclusion(c constraint) error {
 		s.IndexParams = append(s.IndexParams, element)
 	}
 	index, err := Index(s, b.table, b.newBinder())
-	if err := cmp.Or(err, b.checkUpgraded("an exclusion constraint")); err != nil {
+	if err != nil {
 		return err
 	}
 	index.Constraint, index.Exclusion, index.Deferrable, index.InitiallyDeferred = true, true, c.Deferrable, c.Initdeferred
@@ -325,11 +319,8 @@ func (b *tableBuilder) addExclusion(c constraint) error {
 
 // deferLastKey makes the key that was added last deferrable.
 func (b *tableBuilder) deferLastKey(initially bool) error {
-	switch {
-	case b.previous.Contype != pg.ConstrType_CONSTR_UNIQUE:
+	if b.previous.Contype != pg.ConstrType_CONSTR_UNIQUE {
 		return errDeferrable
-	case b.Env.Version < wire.V6:
-		return errUniqueOptions
 	}
 	index := b.table.Indexes[len(b.table.Indexes)-1]
 	index.Deferrable, index.InitiallyDeferred = true, initially

@@ -34,7 +34,7 @@ func (c *Context) placeTemporary(name *pg.RangeVar) (none catalog.Name, err erro
 	case name.Schemaname != "" && !c.namesTemporary(name):
 		return none, pgerr.New(pgerr.InvalidTableDefinition, "cannot create temporary relation in non-temporary schema")
 	}
-	if err := cmp.Or(c.checkUpgraded("a temporary table"), c.User.CheckScope(c.Schema(), database, catalog.Temporary)); err != nil {
+	if err := c.User.CheckScope(c.Schema(), database, catalog.Temporary); err != nil {
 		return none, err
 	}
 	own := &catalog.Table{Namespace: database.ID, Scope: new(catalog.Scope)}
@@ -64,9 +64,6 @@ func (c *Context) finishCreating(id catalog.TableID, name *pg.RangeVar, onCommit
 	case temporary:
 		return nil
 	case name.Relpersistence == "u":
-		if err := c.checkUpgraded("an unlogged table"); err != nil {
-			return err
-		}
 		t = t.Clone()
 		t.Unlogged = true
 		c.Edit.Put(t)

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -124,7 +123,7 @@ func (c *Context) setFunction(t *catalog.Table, trigger *catalog.Trigger, name [
 	if local := strings.TrimPrefix(strings.Join(syntax.Names(name), "."), "pg_catalog."); slices.Contains(builtInTriggers, local) {
 		body, err := builtInBody(local, t, trigger)
 		trigger.BuiltIn = &catalog.Routine{Name: local, Language: catalog.PLpgSQL, Volatility: expr.Volatile, Result: catalog.RoutineType{Pseudo: catalog.TriggerType}, Body: body}
-		return cmp.Or(err, c.checkUpgraded("a trigger"))
+		return err
 	}
 	function, err := c.routine(&pg.ObjectWithArgs{Objname: name}, pg.ObjectType_OBJECT_FUNCTION)
 	switch {

@@ -15,8 +15,8 @@ type PublishingSession interface {
 
 func (a *alterer) setUnlogged() error {
 	t := a.table
-	if err := a.checkUpgraded("an unlogged table"); err != nil || t.Unlogged {
-		return err
+	if t.Unlogged {
+		return nil
 	}
 	listed, err := a.Env.Session.(PublishingSession).IsListed(a.Env.Context, a.Schema().DatabaseOf(t.Namespace).ID, t.ID)
 	if listed {

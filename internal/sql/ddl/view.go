@@ -11,7 +11,6 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -70,9 +69,6 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		}
 	}
 	view.View.Checked = view.Owner != 0 || ownerRights
-	if err := c.checkUpgraded("owner_rights"); ownerRights && err != nil {
-		return err
-	}
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
 	binder, instants, names := c.newTableBinder(), timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
@@ -90,8 +86,6 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	instants.spellOut(query)
 	if !fault.On("ddl.no-name-casts") {
 		names.spellOut(query)
-	}
-	if c.Env.Version >= wire.V6 && !fault.On("ddl.no-name-casts") {
 		logical.QualifyLiterals(c.Schema(), c.Options.Path, query)
 	}
 	if builder.Namesakes {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/datum"
@@ -207,10 +206,7 @@ func (p *planner) sort(r relation, keys []expr.SortKey) relation {
 	r.Cost += r.Rows * sortCost
 	r.Startup, r.sorted = r.Cost, true
 	keys = p.lowerOrder(keys, r.slots)
-	if p.Env.Version >= wire.V6 {
-		r.node = toldOrder(r.node, keys)
-	}
-	return r.with(&Sort{Input: r.node, Keys: keys})
+	return r.with(&Sort{Input: toldOrder(r.node, keys), Keys: keys})
 }
 
 // toldOrder returns a sort's input. If that is a scan, perhaps beneath projections, it is told the order.

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport"
@@ -28,9 +27,6 @@ var (
 	tablesMethod     = transport.NewMethod[wire.Empty, tablesReply](183, "querystats.tables")
 	resetMethod      = transport.NewMethod[Reset, wire.Empty](184, "querystats.reset")
 )
-
-// ErrNotUpgraded is returned while some node may lack these methods.
-var ErrNotUpgraded = pgerr.New(pgerr.NotInPrerequisiteState, "the statistics of statements cannot be used until every node has been upgraded")
 
 type statementsRequest struct{ Examples bool }
 
@@ -134,9 +130,6 @@ func (s *Service) Reset(ctx context.Context, r Reset) (silent []base.NodeID, err
 
 // askAll passes the reply of each live node to take, one at a time.
 func askAll[Request, Reply any](ctx context.Context, s *Service, method *transport.Method[Request, Reply], request *Request, take func(*Reply)) (silent []base.NodeID, err error) {
-	if s.plane.Version() < wire.V6 {
-		return nil, ErrNotUpgraded
-	}
 	nodes, err := s.plane.Nodes(ctx)
 	if err != nil {
 		return nil, err

@@ -49,9 +49,6 @@ func (c Cluster) feedFunctions() []*expr.Func {
 			return datum.NewBool(true), c.Feed.Hold(env.Context, args.At(0).Text(), catalog.MainDatabase, base.Timestamp(args.At(1).Int()))
 		}, datum.Text, datum.Int8),
 		volatileFunction("ledgerline.mark_backup", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			if c.Plane.Version() < wire.V6 {
-				return datum.NewBool(false), nil
-			}
 			return datum.NewBool(true), history.MarkBackup(env.Context, c.Plane, base.Timestamp(args.At(0).Int()))
 		}, datum.Int8),
 		volatileFunction("ledgerline.has_backup", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {

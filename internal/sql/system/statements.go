@@ -3,7 +3,6 @@ package system
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -115,7 +114,7 @@ func (c Cluster) statementFunctions() (overloads []*expr.Func) {
 // TableStatistics implements pgcatalog.Storage.
 func (c Cluster) TableStatistics(env *expr.Env, tables []*catalog.Table) ([]pgcatalog.TableStatistics, error) {
 	counts, silent, err := c.Queries.Tables(env.Context)
-	if err != nil && !errors.Is(err, querystats.ErrNotUpgraded) {
+	if err != nil {
 		return nil, err
 	}
 	warnOfSilent(env, silent)

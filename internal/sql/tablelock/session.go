@@ -9,7 +9,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/activity"
 )
@@ -95,16 +94,6 @@ var ErrNotAvailable = pgerr.New(pgerr.LockNotAvailable, "could not obtain lock o
 // Lock takes a lock, unless the session has it.
 func (s *Session) Lock(ctx context.Context, l Lock, patience Patience) error {
 	if s.Holds(l) || l.Kind == Implicit && s.tryLocally(l) {
-		return nil
-	}
-	if l.Kind != Implicit && s.service.Plane.Version() < wire.V6 {
-		if l.Kind == Explicit && l.isAnnounced() {
-			return pgerr.Unsupported("a table lock before every node has been upgraded").
-				WithHint("Finish the upgrade. Until then, keep DDL and work on rows in separate transactions.")
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.entries = append(s.entries, held{Entry: Entry{Lock: l, PID: s.pid, Granted: true, tenure: s.service.Leases.Tenure()}}) // there is nobody to keep out
 		return nil
 	}
 	if l.Kind == Explicit && !l.isAnnounced() {

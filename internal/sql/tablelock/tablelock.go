@@ -173,9 +173,6 @@ func (s *Service) ask(ctx context.Context, tenures []lease.Tenure, request *entr
 
 // List returns the entries of the nodes that answer in time, and the waits among them.
 func (s *Service) List(ctx context.Context) (entries []Entry, waits []Wait) {
-	if s.Plane.Version() < wire.V6 {
-		return nil, nil
-	}
 	tenures, _ := s.Leases.Tenures(ctx) // the other kinds of lock can be seen during an outage of etcd
 	var leased []lease.Tenure
 	for _, t := range tenures {

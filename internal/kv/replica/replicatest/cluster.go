@@ -21,7 +21,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/net/transport/transporttest"
@@ -40,7 +39,6 @@ type Options struct {
 	Nodes, Shards int
 	MaxLogBytes   int64
 	BacklogBytes  int64
-	Version       wire.Version // the cluster version; 0 for the newest
 	// PowerLoss keeps the disks in memory, and makes Stop lose a random part
 	// of what was not synced.
 	PowerLoss bool
@@ -146,7 +144,7 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks, Shun: c.options.Shun,
-		AnnounceLoss: c.announceLoss, Version: func() wire.Version { return cmp.Or(c.options.Version, wire.Newest) },
+		AnnounceLoss: c.announceLoss,
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.epochs.unreachable.Store(false)

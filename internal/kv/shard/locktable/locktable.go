@@ -55,9 +55,8 @@ func (s Stage) reaches(wanted Stage) bool { return s <= wanted }
 type Table[T comparable] struct {
 	byKey    map[lockKey]*lock[T]
 	byHolder map[T]*holding[T]
-	waiting  map[T]*Waiter[T]       // the transactions that are blocked in a call
-	absent   map[T]*Waiter[T]       // see absent.go
-	shares   map[lockKey][]*lock[T] // see mark.go
+	waiting  map[T]*Waiter[T] // the transactions that are blocked in a call
+	absent   map[T]*Waiter[T] // see absent.go
 	hot      hotKeys
 	history  history[T]
 }
@@ -77,7 +76,6 @@ type lock[T comparable] struct {
 	// stalled are the waiters outside the queue: those that are among the holders already, and those that have a rival.
 	stalled []*Waiter[T]
 	queue[T]
-	sharedLen int // in the lock of a mark's sharer, the length of the mark
 }
 
 // A holding is the locks of one transaction.
@@ -261,9 +259,6 @@ func (t *Table[T]) handOn(l *lock[T]) {
 		return
 	}
 	delete(t.byKey, l.key)
-	if l.sharedLen > 0 {
-		t.forgetShare(l)
-	}
 }
 
 // ReleaseWritten moves the holder of one row's lock to the stage Written, with the row that it writes.

@@ -181,18 +181,16 @@ func TestWhatRestsOnAFailedWriteIsNotHandedOn(t *testing.T) {
 
 func TestATransferKeepsManyLocksAndTheSharersOfAKey(t *testing.T) {
 	const sharer, remover, many = 1, 2, 100_000
-	name := func(txn int) []byte { return []byte{byte(txn)} }
 	table := New[int](nil)
-	table.ShareMark(1, row, name(sharer), sharer, false)
+	table.TryAcquire(1, row, Request[int]{Txn: sharer, Mode: KeyShare})
 	for i := range many {
 		table.TryAcquire(2, []byte(strconv.Itoa(i)), Request[int]{Txn: sharer})
 	}
 	table.Confirm(sharer)
 
 	next := New(table.Transfer())
-	next.RestoreShares(1, name)
-	if !next.HasConfirmed(sharer) || next.Len() != many+1 || next.NextShare(1, row, remover) == nil {
-		t.Errorf("the next leader has %d locks, and the share %q", next.Len(), next.NextShare(1, row, remover))
+	if !next.HasConfirmed(sharer) || next.Len() != many+1 || next.TryAcquire(1, row, Request[int]{Txn: remover, Mode: Update}) != sharer {
+		t.Errorf("the next leader has %d locks, or has lost the share", next.Len())
 	}
 	next.Release(sharer)
 	checkEmpty(t, next)

@@ -93,7 +93,7 @@ func (t *Table[T]) transfer(left int) (transferred []Held[T]) {
 
 // New returns a table that holds the transferred locks, if any. None of them is released early.
 func New[T comparable](transferred []Held[T]) *Table[T] {
-	t := &Table[T]{byKey: map[lockKey]*lock[T]{}, byHolder: map[T]*holding[T]{}, waiting: map[T]*Waiter[T]{}, absent: map[T]*Waiter[T]{}, shares: map[lockKey][]*lock[T]{}, hot: hotKeys{}, history: history[T]{}}
+	t := &Table[T]{byKey: map[lockKey]*lock[T]{}, byHolder: map[T]*holding[T]{}, waiting: map[T]*Waiter[T]{}, absent: map[T]*Waiter[T]{}, hot: hotKeys{}, history: history[T]{}}
 	for _, held := range transferred {
 		for _, key := range held.keys {
 			l := t.byKey[key.lockKey]

@@ -1,4 +1,5 @@
 -- What each release stores, one statement to a line. The node is restarted at the line that says so.
+-- A line that begins with a comment is only for the format versions that the comment names.
 CREATE TYPE mood AS ENUM ('sad', 'fine', 'glad')
 CREATE SEQUENCE tickets START 500 INCREMENT 5
 CREATE TABLE buyers (id serial PRIMARY KEY, email text NOT NULL UNIQUE, mood mood DEFAULT 'fine', profile jsonb, host inet, key uuid)
@@ -23,9 +24,27 @@ CREATE UNIQUE INDEX by_epoch ON people (date_part('epoch', d))
 CREATE UNIQUE INDEX by_letters ON people (regexp_replace(name, '[^[:alpha:]]', '', 'g'))
 CREATE INDEX one_word ON people (name) WHERE name ~ '^\w+$'
 -- These two rows are duplicates by the values of version 6, and the first violates the check.
-CREATE TABLE codes (id int PRIMARY KEY, code text CONSTRAINT short CHECK (code !~ '^\w{3}$'))
+/* before 6 */ CREATE TABLE codes (id int PRIMARY KEY, code text CONSTRAINT short CHECK (code !~ '^\w{3}$'))
+/* since 6 */ CREATE TABLE codes (id int PRIMARY KEY, code text)
 INSERT INTO codes VALUES (1, 'éé1'), (2, 'a1'), (3, 'b2')
-CREATE UNIQUE INDEX by_number ON codes (regexp_replace(code, '[[:alpha:]]', '', 'g'))
+/* since 6 */ ALTER TABLE codes ADD CONSTRAINT short CHECK (code !~ '^\w{3}$') NOT VALID
+/* before 6 */ CREATE UNIQUE INDEX by_number ON codes (regexp_replace(code, '[[:alpha:]]', '', 'g'))
+/* since 6 */ CREATE SCHEMA shop
+/* since 6 */ CREATE TABLE shop.items (id serial PRIMARY KEY, title text, words text[], key uuid DEFAULT uuid_generate_v4())
+/* since 6 */ CREATE TABLE shop.audit (title text)
+/* since 6 */ CREATE FUNCTION shop.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO shop.audit VALUES (NEW.title); RETURN NEW; END'
+/* since 6 */ CREATE TRIGGER noted AFTER INSERT ON shop.items FOR EACH ROW EXECUTE FUNCTION shop.note()
+/* since 6 */ CREATE FUNCTION shop.label(item shop.items) RETURNS text LANGUAGE sql RETURN item.id || ': ' || item.title
+/* since 6 */ CREATE VIEW shop.labels AS SELECT shop.label(i), similarity(title, 'candle') > 0.3 AS near FROM shop.items i
+/* since 6 */ INSERT INTO shop.items (title, words) VALUES ('tall candle', '{wax,tall}'), ('seal', '{wax}')
+/* since 6 */ CREATE INDEX by_title ON shop.items USING gin (title gin_trgm_ops)
+/* since 6 */ CREATE INDEX by_words ON shop.items USING gin (words)
+/* since 6 */ CREATE SEQUENCE shop.numbers
+/* since 6 */ SELECT nextval('shop.numbers')
+/* since 6 */ CREATE ROLE team
+/* since 6 */ GRANT team TO reader
+/* since 6 */ GRANT USAGE ON SCHEMA shop TO team
+/* since 6 */ CREATE PUBLICATION items FOR TABLE shop.items
 SELECT ledgerline.wait_job(ledgerline.split_shards(3))
 -- Restart.
 ALTER TYPE mood ADD VALUE 'wild' BEFORE 'fine'
