@@ -22,8 +22,8 @@ func backupCommand() *cobra.Command {
 sequences and users. All nodes send rows at once, and yield to the traffic as an index build does.
 If it is interrupted, the same command goes on from there.
 
-A URL is s3://bucket/prefix. It needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, and
-AWS_ENDPOINT_URL unless the storage is Amazon's.`
+A URL is s3://bucket/prefix. It needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE.
+Unless the storage is Amazon's, set AWS_ENDPOINT_URL, or endpoint_url in the profile.`
 	command.AddCommand(verifyCommand())
 	flags := command.Flags()
 	flags.StringVar(&options.Dir, "to", "", "a new or empty `directory`, or s3://bucket/prefix")

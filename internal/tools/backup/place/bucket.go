@@ -9,8 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"net/url"
-	"os"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -39,16 +37,16 @@ func newBucket(path string) (Place, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("s3://%s: %w", path, err)
 	}
-	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, errors.New("AWS_ENDPOINT_URL must have the form https://host or http://host:port")
+	endpoint, region, err := configuredStore()
+	if err != nil {
+		return nil, fmt.Errorf("s3://%s: %w", path, err)
 	}
 	keys := credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)})
 	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, fmt.Errorf("there are no keys for s3://%s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE", path)
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, MaxRetries: maxRequestTries, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds: keys, MaxRetries: maxRequestTries, Secure: endpoint.Scheme == "https", Region: region,
 	})
 	return &bucket{minio.Core{Client: client}, name, prefix}, err
 }
