@@ -36,6 +36,7 @@ and triggers. If it is interrupted, the same command goes on from there.`,
 	addDSNFlag(flags, &options.DSNs)
 	flags.StringVar(&options.From, "from", "", "the connection `string` of the PostgreSQL database")
 	flags.BoolVar(&options.Follow, "follow", false, "keep the copy up to date")
+	flags.BoolVar(&options.ByteOrder, "byte-order", false, "accept a source that sorts text by a language's rules: here it sorts by bytes")
 	flags.StringVar(&options.PgDump, "pg-dump", "pg_dump", "the `program` that reads the schema")
 	flags.IntVar(&options.Streams, "streams", 8, "how many connections write rows at once")
 	flags.DurationVar(&options.RetryTimeout, "give-up-after", backup.DefaultRetryTimeout, "how long to keep trying without progress")

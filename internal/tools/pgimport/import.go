@@ -53,6 +53,7 @@ type Options struct {
 	DSNs         []string
 	PgDump       string // the program
 	Follow       bool   // go on until ctx ends, and do not finish
+	ByteOrder    bool   // accept a source that sorts text in another order
 	Streams      int    // how many connections write rows at once
 	RetryTimeout time.Duration
 	Progress     io.Writer
@@ -214,6 +215,11 @@ func (r *run) loadState(ctx context.Context) error {
 	}
 	if !begun && other != nil {
 		return refuse("the database is not empty: it has the table %q; nothing has been written", *other)
+	}
+	if !begun { // a later run, such as the switch, goes on under the first one's consent
+		if err := r.checkOrder(ctx); err != nil {
+			return err
+		}
 	}
 	if r.Follow {
 		if err := r.checkFollowable(ctx); err != nil {
