@@ -22,4 +22,8 @@ The same holds if all nodes that remember are down. A fence is also one version 
 
 **Cost.** Only with `--etcd`: one HTTP request for each peer in a process's life, a read for each landmark that the peer has seen first, and a read when a fence rises. While etcd is down, a first connection to such a peer waits.
 
-Tests: `TestPeersTellANodeThatEtcdHasGoneBack`, `TestShardsTellAnUpgradedNodeThatEtcdHasGoneBack`, and `TestKnownBugNothingRemembersWhatAnOldEtcdLacks` for what is left.
+Tests: `TestPeersTellANodeThatEtcdHasGoneBack`, `TestShardsTellAnUpgradedNodeThatEtcdHasGoneBack`, and `TestLimitNothingRemembersWhatAnOldEtcdLacks` for what is left.
+
+**Later.** The proof was challenged again and held, so this is now the fourth stated limit of the fault model, and no longer a listed bug.
+One gap was ours: the file was written in the background, so a node could serve a version, crash and have forgotten it. A node now waits for
+that write before it leases the version. It waits for at most a sixteenth of the lease period, since a hung disk must not cost a node its lease.

@@ -477,6 +477,8 @@ This page is generated. [README.md](README.md) says how.
 | [2477](2477-an-import-skipped-its-comparison.md) | An import skipped its comparison | current |
 | [2478](2478-tables-of-no-columns-and-of-many.md) | Tables of no columns, and of very many, stopped increments | current |
 | [2479](2479-a-row-that-is-too-wide-to-restore.md) | A row that is too wide to restore | current |
+| [4000](4000-serve-only-from-format-6.md) | Serve only from the last release's format | current |
+| [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
 
 ## Fault tests and the checker
 

@@ -56,6 +56,9 @@ type memory struct {
 
 	mu   sync.Mutex
 	seen progress
+	// moves counts the changes of landmarks, and saved those that are in the file, or whose write has failed.
+	moves, saved uint64
+	nextSave     chan struct{} // closed and replaced when saved rises
 }
 
 // A refusal says why a member of etcd must not be used.
@@ -63,7 +66,7 @@ type refusal struct{ error }
 
 // loadMemory remembers nothing if the file is missing or damaged, or the directory is in no cluster.
 func loadMemory(dir string, id identity) (*memory, error) {
-	m := &memory{dir: dir, due: make(chan struct{}, 1), seen: progress{Landmarks: map[string]int64{}}}
+	m := &memory{dir: dir, due: make(chan struct{}, 1), nextSave: make(chan struct{}), seen: progress{Landmarks: map[string]int64{}}}
 	data, err := os.ReadFile(filepath.Join(dir, memoryFile))
 	if disk.MayPass(err) {
 		return nil, err
@@ -90,11 +93,41 @@ func (p *Plane) NoteLandmark(key string, revision int64) {
 	defer m.mu.Unlock()
 	if revision > m.seen.Landmarks[key] {
 		m.seen.Landmarks[key] = revision
+		m.moves++
 		select {
 		case m.due <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// AwaitLandmarks waits until the landmarks noted so far are on disk, so that a crash does not make the node forget
+// a schema version that it has served. It gives up when the write fails or ctx ends.
+func (p *Plane) AwaitLandmarks(ctx context.Context) {
+	if !p.GuardsEtcd() {
+		return
+	}
+	wanted, saved, next := p.memory.saving()
+	for ; saved < wanted; _, saved, next = p.memory.saving() {
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *memory) saving() (moves, saved uint64, nextSave <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.moves, m.saved, m.nextSave
+}
+
+func (m *memory) noteSaved(moves uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	close(m.nextSave)
+	m.saved, m.nextSave = moves, make(chan struct{})
 }
 
 func (m *memory) noteRevision(revision int64) {
@@ -113,6 +146,8 @@ func (m *memory) recall() progress {
 func (m *memory) keepSaving(ctx context.Context) {
 	var saved string
 	save := func() {
+		moves, _, _ := m.saving()
+		defer m.noteSaved(moves)
 		seen := m.recall()
 		seen.Checksum = seen.checksum()
 		if text := encode(seen); text == saved {

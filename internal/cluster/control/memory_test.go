@@ -2,9 +2,11 @@ package control_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,6 +83,21 @@ func write(t *testing.T, p *control.Plane, key string) int64 {
 			return reply.Header.Revision
 		} else if !pgerr.Is(err, pgerr.CannotConnectNow) || time.Now().After(deadline) {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestALandmarkIsOnDiskOnceItHasBeenAwaited(t *testing.T) {
+	e, _, cfg := startMovingEtcd(t)
+	defer e.stop()
+	p := must(join(t, cfg))
+	defer p.Close()
+	for range 3 {
+		revision := write(t, p, "landmark")
+		p.NoteLandmark("landmark", revision)
+		p.AwaitLandmarks(t.Context())
+		if saved := must(os.ReadFile(filepath.Join(cfg.Dir, "etcd-seen.json"))); !strings.Contains(string(saved), fmt.Sprintf(`"landmark":%d`, revision)) {
+			t.Fatalf("after revision %d the file has %s", revision, saved)
 		}
 	}
 }
