@@ -71,5 +71,6 @@ func (p planner) newBinder(env *expr.Env) (*bind.Binder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: p.settings.Planner.Enums(schema)}, nil
+	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: p.settings.Planner.Enums(schema),
+		Routines: bind.Routines{Schema: schema, Path: p.settings.Planner.Path}}, nil
 }

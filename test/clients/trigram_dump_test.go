@@ -7,7 +7,7 @@ import "testing"
 func TestPostgresLoadsADumpThatUsesTrigramsWithoutAnIndex(t *testing.T) {
 	t.Parallel()
 	_, ours := startLedgerline(t, 1)
-	ours.psql(`CREATE TABLE t (s text CHECK (similarity(s, 'admin') < 0.5) CHECK (s <->> 'root' > 0), n int);
+	ours.psql(`CREATE EXTENSION pg_trgm; CREATE TABLE t (s text CHECK (similarity(s, 'admin') < 0.5) CHECK (s <->> 'root' > 0), n int);
 		INSERT INTO t VALUES ('fat rats', 5), ('cat', 6);
 		CREATE INDEX ON t ((s <-> 'rat'));
 		CREATE VIEW v AS SELECT word_similarity('rat', s), n % 2 AS odd, 1 - (s <-> 'rat') * 2 AS near, 'fat' || ' rat' <% s AS has FROM t ORDER BY s <-> 'cat';

@@ -29,6 +29,6 @@ func TestARoutineIsNotTakenForItsBuiltInNamesake(t *testing.T) {
 	gives(t, conn, "SELECT to_json(t) ->> 's', row_to_json(t) ->> 's', to_json(1, 2), row_to_json(id) FROM t", "x|x|2|-1")
 
 	conn.Do("CREATE USER app")
-	conn.Do("CREATE FUNCTION set_limit(account int, cents int) RETURNS int RETURN cents")
+	conn.Do("CREATE EXTENSION pg_trgm; CREATE FUNCTION set_limit(account int, cents int) RETURNS int RETURN cents")
 	gives(t, node.ConnectAs("app", "ledgerline"), "SELECT set_limit(1, 2), set_limit(0.5), show_limit()", "2|0.5|0.5")
 }

@@ -107,7 +107,7 @@ func TestSearchesEqualTableScans(t *testing.T) {
 			reference.Do(sql)
 		}
 	}
-	everywhere("CREATE EXTENSION IF NOT EXISTS pg_trgm")
+	everywhere("CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE EXTENSION IF NOT EXISTS btree_gin")
 	everywhere(documentTable)
 	everywhere(g.documents(0, rows))
 	for i, index := range invertedIndexes {

@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/schema/catalog"
 )
@@ -181,6 +182,9 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 	if edit.Changed() {
 		if v := p.Plane.Version(); p.schema.IsFirst() && v < edit.Schema().Revision() {
 			edit.SetRevision(v) // an older release has founded the cluster
+			if v < wire.V7 {
+				edit.SetFoundedBefore7()
+			}
 		}
 		if err := p.recordHistory(ctx, edit, pending, now.Latest); err != nil {
 			return moved, err

@@ -36,6 +36,7 @@ type head struct {
 	Setvals      uint64        `json:",omitzero"`
 	Losses       uint64        `json:",omitzero"`
 	Revision     wire.Version  `json:",omitzero"` // since wire.V6
+	Founded      wire.Version  `json:",omitzero"` // since wire.V7
 }
 
 func tableKey(id TableID) string { return tablePrefix + fmt.Sprint(id) }
@@ -51,7 +52,7 @@ func IsCurrent(version uint64) clientv3.Cmp {
 // Ops returns the writes that publish the edit. They belong in one transaction
 // that checks IsCurrent for the version before.
 func (e *Edit) Ops() ([]clientv3.Op, error) {
-	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop, e.next.reservations, e.next.setvals, e.next.losses, e.next.revision})
+	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop, e.next.reservations, e.next.setvals, e.next.losses, e.next.revision, e.next.founded})
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +130,7 @@ func (s *Schema) apply(change control.Change) error {
 		var h head
 		err := json.Unmarshal(change.Value, &h)
 		s.Version, s.nextID, s.lastDrop, s.reservations = h.Version, h.NextID, h.LastDrop, h.Reservations
-		s.setvals, s.losses, s.revision = h.Setvals, h.Losses, h.Revision
+		s.setvals, s.losses, s.revision, s.founded = h.Setvals, h.Losses, h.Revision, h.Founded
 		return err
 	case change.Deleted, string(change.Value) == "null":
 		id, err := strconv.ParseUint(strings.TrimPrefix(change.Key, tablePrefix), 10, 32)

@@ -1,55 +1,113 @@
 package catalog
 
 import (
-	"regexp"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 
+	"ledgerline/internal/base/pgnames"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/expr"
 )
 
-// Needs reports whether PostgreSQL would need one of the Extensions for the schema's definitions.
-func (s *Schema) Needs(extension string) bool {
-	return s.DependsOn(extension) || slices.ContainsFunc(s.Routines(), func(t *Table) bool { return s.textNeeds(t.Routine.Body, extension) })
+// The code of each extension is built in, but a database has only the extensions that its record lists. As in
+// PostgreSQL, their functions count as being in the namespace public, so no routine there may be the twin of one.
+//
+// A record from before wire.V7 has no list. Such a database has each extension that has no twin in it, until a
+// CREATE or DROP EXTENSION writes the list down. So an upgrade has nothing to change.
+
+// An Extension is one of PostgreSQL's that is built in here.
+type Extension struct{ Name, Version string }
+
+// Extensions lists them.
+var Extensions = []Extension{{"btree_gin", "1.3"}, {"pg_stat_statements", "1.10"}, {"pg_trgm", "1.6"}, {"pgcrypto", "1.3"}, {"uuid-ossp", "1.1"}}
+
+// IsExtension reports whether a name is that of one of the Extensions.
+func IsExtension(name string) bool {
+	return slices.ContainsFunc(Extensions, func(e Extension) bool { return e.Name == name })
 }
 
-// DependsOn is Needs without the bodies that are strings, into which PostgreSQL does not look when an extension is dropped.
-func (s *Schema) DependsOn(extension string) (needs bool) {
-	for _, t := range s.tables {
-		t.visitExprs(func(e **expr.Expr) {
-			needs = needs || (*e).Contains(func(part *expr.Expr) bool {
-				return part.Op == expr.Call && part.Func.Extension() == extension
-			})
-		})
-		if view := t.Query(); view != nil {
-			needs = needs || slices.ContainsFunc(view.Functions, func(name string) bool { return expr.ExtensionFunctions[name] == extension })
-		}
-		for _, trigger := range t.Triggers {
-			needs = needs || trigger.When != nil && s.textNeeds(trigger.When.Text, extension)
-		}
-		if r := t.Routine; r != nil {
-			needs = needs || r.Bound && s.textNeeds(r.Body, extension) ||
-				slices.ContainsFunc(r.Params, func(p Param) bool { return p.Default != nil && s.textNeeds(p.Default.Text, extension) })
+// An Installation says how a database came to have an extension.
+type Installation struct {
+	Owner uint32 `json:",omitzero"`
+	// Namespace names the one in which PostgreSQL would have put the extension, and with which it is dropped. The empty name stands for public.
+	Namespace string `json:",omitzero"`
+}
+
+// ListsExtensions reports whether a database has just the extensions that were created in it.
+func (s *Schema) ListsExtensions(database *Table) bool {
+	return database.Scope.Extensions != nil || s.founded >= wire.V7
+}
+
+// SetFoundedBefore7 says that the first schema is published under a cluster version that lists no extensions.
+func (e *Edit) SetFoundedBefore7() { e.next.founded, e.head = 0, true }
+
+// HasExtension is for a database that may be nil.
+func (s *Schema) HasExtension(database *Table, name string) bool {
+	if database == nil {
+		return false
+	}
+	_, isListed := database.Scope.Extensions[name]
+	return isListed || !s.ListsExtensions(database) && IsExtension(name) && s.Twins(database, name) == nil
+}
+
+// ExtensionsOf returns those that a database has, in a map that the caller may change.
+func (s *Schema) ExtensionsOf(database *Table) map[string]Installation {
+	installed := map[string]Installation{}
+	for _, e := range Extensions {
+		if s.HasExtension(database, e.Name) {
+			installed[e.Name] = Installation{}
 		}
 	}
-	return needs || s.IndexNeeding(extension) != nil
+	maps.Copy(installed, database.Scope.Extensions)
+	return installed
 }
 
-var calledName = regexp.MustCompile(`(\bpublic\.)?(\w+)\s*\(`)
+// SetExtensions writes down a database's list, which is not nil.
+func (e *Edit) SetExtensions(database *Table, installed map[string]Installation) {
+	e.Put(database.ChangeScope(func(s *Scope) { s.Extensions = installed }))
+}
 
-// textNeeds goes by names, and leaves out those that may mean a routine.
-func (s *Schema) textNeeds(text, extension string) bool {
-	text = strings.ToLower(text)
-	for name, of := range expr.ExtensionFunctions {
-		if of != extension || !strings.Contains(text, name) {
-			continue
+// extensionFunctions has PostgreSQL's by their extension. Those that we lack count too, or a dump would not load there.
+var extensionFunctions = sync.OnceValue(func() map[string][]pgnames.Entry {
+	all := map[string][]pgnames.Entry{}
+	for _, f := range pgnames.Function.All() {
+		if f.Extension != "" {
+			all[f.Extension] = append(all[f.Extension], f)
 		}
-		for _, call := range calledName.FindAllStringSubmatch(text, -1) {
-			mayBeMeant := func(t *Table) bool { return call[1] == "" || s.ScopeName(t.Namespace) == PublicName }
-			if call[2] == name && !slices.ContainsFunc(s.Overloads(name), mayBeMeant) {
-				return true
+	}
+	return all
+})
+
+// Twins returns the routines in a database's public that have the name and the parameters of an extension's function.
+func (s *Schema) Twins(database *Table, extension string) (twins []*Table) {
+	public := s.byName[Name{database.ID, PublicName}]
+	isSame := func(p Param, word string) bool {
+		return p.Type.Scalar != nil && p.Type.Scalar.CatalogName() == strings.TrimSuffix(word, "?")
+	}
+	for _, f := range extensionFunctions()[extension] {
+		for _, t := range s.Overloads(f.Name) {
+			if public != nil && t.Namespace == public.Inside() && slices.EqualFunc(t.Routine.Inputs(), f.Words, isSame) {
+				twins = append(twins, t)
 			}
 		}
 	}
-	return extension == "pg_trgm" && strings.Contains(text, "operator(public.")
+	return twins
+}
+
+// ComputesWith reports whether an index, a check or a default of t has a function, an operator or a class of an extension.
+func (t *Table) ComputesWith(extension string) (uses bool) {
+	t.visitExprs(func(e **expr.Expr) { uses = uses || (*e).UsesExtension(extension) })
+	return uses || t.IndexNeeding(extension) != nil
+}
+
+// IndexNeeding returns an index with an operator class of an extension, or nil.
+func (t *Table) IndexNeeding(extension string) *Index {
+	for _, ix := range t.Indexes {
+		if !ix.Hidden && slices.ContainsFunc(ix.Keys, func(k Key) bool { return k.Tokens.Extension() == extension }) {
+			return ix
+		}
+	}
+	return nil
 }

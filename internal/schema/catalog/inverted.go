@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"ledgerline/internal/value/inverted"
 )
 
@@ -16,27 +14,4 @@ func (ix *Index) Method() string {
 		return "gin"
 	}
 	return "btree"
-}
-
-// An Extension is one of PostgreSQL's that is built in here.
-type Extension struct{ Name, Version string }
-
-// Extensions lists them.
-var Extensions = []Extension{{"btree_gin", "1.3"}, {"pg_stat_statements", "1.10"}, {"pg_trgm", "1.6"}, {"pgcrypto", "1.3"}, {"uuid-ossp", "1.1"}}
-
-// IsExtension reports whether a name is that of one of the Extensions.
-func IsExtension(name string) bool {
-	return slices.ContainsFunc(Extensions, func(e Extension) bool { return e.Name == name })
-}
-
-// IndexNeeding returns an index with an operator class of one of the Extensions, or nil.
-func (s *Schema) IndexNeeding(extension string) *Index {
-	for _, t := range s.Tables() {
-		for _, ix := range t.Indexes {
-			if !ix.Hidden && slices.ContainsFunc(ix.Keys, func(k Key) bool { return k.Tokens.Extension() == extension }) {
-				return ix
-			}
-		}
-	}
-	return nil
 }

@@ -55,6 +55,7 @@ type Schema struct {
 	routines map[string][]TableID // the overloads of each name, in order
 
 	revision wire.Version // see invalid.go
+	founded  wire.Version // 0 if that was before wire.V7: see extension.go
 	flaws    sync.Map     // what Invalid has found
 
 	reservations []Reservation
@@ -75,6 +76,7 @@ func Empty() *Schema {
 		Version:  firstVersion,
 		nextID:   firstID,
 		revision: wire.Newest,
+		founded:  wire.Newest,
 		drops:    map[Name]base.Timestamp{},
 		tables:   map[TableID]*Table{},
 		byName:   map[Name]*Table{},
@@ -182,6 +184,7 @@ func (s *Schema) successor() *Schema {
 		setvals:  s.setvals,
 		losses:   s.losses,
 		revision: s.revision,
+		founded:  s.founded,
 
 		reservations: s.reservations,
 	}

@@ -22,6 +22,8 @@ type Scope struct {
 	OfDatabaseOwner bool `json:",omitzero"`
 	// Node is set if the namespace has the temporary tables of a session there.
 	Node base.NodeID `json:",omitzero"`
+	// Extensions are those of a database, by name: see Schema.HasExtension. They are set only since wire.V7.
+	Extensions map[string]Installation `json:",omitzero"`
 }
 
 // An ACL says who has been granted what.

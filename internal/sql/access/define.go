@@ -79,7 +79,7 @@ func (n *Needs) define(statement *pg.Node) bool {
 	return true
 }
 
-// ownedKinds are the kinds of object whose ownership is checked, here or in package ddl. An extension has nothing to change.
+// ownedKinds are the kinds of object whose ownership is checked, here or in package ddl.
 var ownedKinds = []pg.ObjectType{
 	pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_MATVIEW, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_SEQUENCE,
 	pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT, pg.ObjectType_OBJECT_TRIGGER,

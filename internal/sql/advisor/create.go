@@ -281,6 +281,18 @@ func (a *advisor) creation(c *candidate, earlier []Advice) Advice {
 	named.Indexes = append(named.Indexes, &catalog.Index{Keys: c.index.Keys, Local: c.index.Local})
 	a.Planner.Schema.NameIndexes(named)
 	index := named.Indexes[len(named.Indexes)-1]
-	statement := a.about(t, "CREATE INDEX "+expr.QuoteIdentifier(index.Name)+" ON ", t.Name) + " " + index.ShortDefinition(t)
+	statement := a.about(t, a.extensionsFor(t, index)+"CREATE INDEX "+expr.QuoteIdentifier(index.Name)+" ON ", t.Name) + " " + index.ShortDefinition(t)
 	return Advice{Table: t, Index: index, Sampled: c.sampled, Statement: statement}
+}
+
+// extensionsFor returns the statements that must go before that of an index, if the database lacks its classes.
+func (a *advisor) extensionsFor(t *catalog.Table, index *catalog.Index) (statements string) {
+	schema := a.Planner.Schema
+	for _, e := range catalog.Extensions {
+		isNeeded := slices.ContainsFunc(index.Keys, func(k catalog.Key) bool { return k.Tokens.Extension() == e.Name })
+		if isNeeded && !schema.HasExtension(schema.DatabaseOf(t.Namespace), e.Name) {
+			statements += "CREATE EXTENSION IF NOT EXISTS " + e.Name + "; "
+		}
+	}
+	return statements
 }

@@ -2,7 +2,6 @@ package bind
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
@@ -13,21 +12,6 @@ import (
 
 // This file has the errors of failed lookups. Package pgnames says which of those are missing features.
 
-// CatalogName spells a type as package pgnames does.
-func CatalogName(t datum.Type) string {
-	name := t.Kind.String()
-	switch {
-	case t.IsVector():
-		return t.String()
-	case t.Enum != nil:
-		name = pgnames.EnumPrefix + strconv.Itoa(int(t.Enum.ID))
-	}
-	if t.Array {
-		name += "[]"
-	}
-	return name
-}
-
 // unresolved returns the error for a call of a built-in function or an operator that fits no overload, or several.
 func (b *Binder) unresolved(name string, args []datum.Type, ambiguous bool) error {
 	kind, spelled := pgnames.Function, make([]string, len(args))
@@ -35,9 +19,12 @@ func (b *Binder) unresolved(name string, args []datum.Type, ambiguous bool) erro
 		kind = pgnames.Operator
 	}
 	for i, t := range args {
-		spelled[i] = CatalogName(t)
+		spelled[i] = t.CatalogName()
 	}
 	fitting := slices.DeleteFunc(slices.Clone(kind.Named(name)), func(e pgnames.Entry) bool { return !e.Accepts(spelled) })
+	if i := slices.IndexFunc(fitting, func(e pgnames.Entry) bool { return !b.Lacks(e.Extension) }); i < 0 && len(fitting) > 0 && !ambiguous {
+		return InExtension(undefinedCall(name, args, false), fitting[0].Extension)
+	}
 	// A type's name also serves as a function that casts to the type.
 	isCast := len(args) == 1 && pgnames.Type.Has(name) && (args[0].Is(datum.Unknown) || args[0].IsString())
 	isExact := func(e pgnames.Entry) bool { return slices.Equal(e.Words, spelled) }
@@ -73,7 +60,7 @@ func signature(name string, args []datum.Type) string {
 }
 
 func missingCast(from, to datum.Type) error {
-	if pgnames.HasCast(CatalogName(from), CatalogName(to)) && expr.CoercionOf(from, to) > expr.Explicit {
+	if pgnames.HasCast(from.CatalogName(), to.CatalogName()) && expr.CoercionOf(from, to) > expr.Explicit {
 		return pgerr.Unsupported("a cast from %s to %s", from.Base(), to.Base())
 	}
 	return pgerr.New(pgerr.CannotCoerce, "cannot cast type %s to %s", from.Base(), to.Base())

@@ -67,7 +67,7 @@ func (s clauseBinder) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, err
 	if err != nil {
 		return nil, err
 	}
-	if _, ok := similarityOperators[symbol]; ok && len(args) == 2 && mayBeText(s.refresh(args[0])) && mayBeText(s.refresh(args[1])) {
+	if _, ok := similarityOperators[symbol]; ok && len(args) == 2 && mayBeText(s.refresh(args[0])) && mayBeText(s.refresh(args[1])) && !s.cannotUse("pg_trgm") {
 		s.noteTrigramOperator(n)
 		return s.similar(symbol, args)
 	}

@@ -162,6 +162,9 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 		return b.substringSimilar(args)
 	}
 	best := resolve(overloads, types)
+	if len(best) != 1 || b.cannotUse(best[0].Extension()) { // the common call looks at no other overload's extension
+		best = resolve(b.usable(overloads), types)
+	}
 	if len(best) != 1 {
 		return nil, b.unresolved(name, types, len(best) > 1)
 	}

@@ -20,6 +20,9 @@ type Routines struct {
 	Schema *catalog.Schema
 	Find   func(name *pg.RangeVar) []*catalog.Table
 	Object func(name *pg.RangeVar) *catalog.Table
+	Path   catalog.Path
+	// ImpliedExtensions offers the names of every extension, whether or not the database has it.
+	ImpliedExtensions bool
 }
 
 // Pins hold the calls in a stored text to the routines that they meant when it was made. The zero value holds none.
@@ -165,7 +168,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		hides := func(earlier *expr.Func) bool { // on search_path
 			return candidates[earlier].object != nil && candidates[earlier].object.Namespace != t.Namespace && slices.Equal(earlier.Args, f.Args)
 		}
-		if f != nil && s.takesRows(c, n, args, len(others) > 0) && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
+		if f != nil && s.takesRows(c, n, args, len(others) > 0) && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || b.hidesExtension(t)) {
 			signatures, candidates[f] = append(slices.DeleteFunc(signatures, isTwin), f), c
 		}
 	}
@@ -276,7 +279,7 @@ func (s clauseBinder) collationOfCall(n *pg.FuncCall, args []*expr.Expr) (string
 
 // Rivals returns the built-in scalar functions with which the routines of a name compete.
 func (b *Binder) Rivals(name string) []*expr.Func {
-	if takesSequence(name) { // MeansRoutine has ruled them out
+	if takesSequence(name) || b.Lacks(expr.ExtensionFunctions[name]) { // MeansRoutine has ruled out the former
 		return nil
 	}
 	return slices.Concat(b.Functions[name], expr.Builtins(name))

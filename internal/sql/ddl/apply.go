@@ -62,7 +62,11 @@ func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 		}
 	}
 	returned := c.rowsReturnedToViews(tree)
+	checkExtensions := c.guardExtensions(tree)
 	command, err = c.dispatch(tree)
+	if err == nil {
+		err = checkExtensions()
+	}
 	if err == nil {
 		err = c.checkSameColumns(returned)
 	}

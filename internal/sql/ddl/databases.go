@@ -28,6 +28,9 @@ func (c *Context) createDatabase(s *pg.CreatedbStmt) (err error) {
 	}
 	t := catalog.NewDatabase(s.Dbname)
 	t.Owner = c.newObject(t.FullName()).Owner
+	if c.recordsExtensions() {
+		t.Scope.Extensions = map[string]catalog.Installation{}
+	}
 	for _, item := range s.Options {
 		switch option := item.GetDefElem(); {
 		case option.Arg == nil: // DEFAULT

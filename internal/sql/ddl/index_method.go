@@ -73,8 +73,17 @@ func indexKey(binder *bind.Binder, method string, element *pg.IndexElem, scope b
 		}
 		class = strings.Replace(class, "gist", "gin", 1)
 	}
-	key.Tokens, err = inverted.Named(class, key.Expr.Type)
+	key.Tokens, err = tokensNamed(binder, class, key.Expr.Type)
 	return key, err
+}
+
+// tokensNamed is inverted.Named among the classes that the database has.
+func tokensNamed(binder *bind.Binder, name string, t datum.Type) (inverted.Class, error) {
+	class, err := inverted.Named(name, t)
+	if err == nil && binder.Lacks(class.Extension()) {
+		return inverted.None, bind.InExtension(inverted.Undefined(name, t), class.Extension())
+	}
+	return class, err
 }
 
 // checkTokens refuses an inverted index that would serve only equality, since its maker most likely has left out an operator class.
@@ -87,11 +96,14 @@ func checkTokens(index *catalog.Index) error {
 }
 
 // retokenize gives a key of an inverted index the class for its new type.
-func retokenize(key *catalog.Key) (err error) {
+func retokenize(binder *bind.Binder, key *catalog.Key) (err error) {
 	var class string
 	if !key.Tokens.IsDefault() {
 		class = key.Tokens.Name(key.Expr.Type)
 	}
-	key.Tokens, err = inverted.Named(class, key.Expr.Type)
+	if same, err := inverted.Named(class, key.Expr.Type); err != nil || same == key.Tokens {
+		return err
+	}
+	key.Tokens, err = tokensNamed(binder, class, key.Expr.Type)
 	return err
 }

@@ -144,6 +144,9 @@ func (c *Context) dropSchemas(s *pg.DropStmt) error {
 			err = errDependent("schema "+name, c.Schema().Members(t.Inside())[0])
 		default:
 			err = c.dropNamespace(t)
+			if err == nil && cascades(s.Behavior) {
+				c.dropExtensionsOf(t)
+			}
 		}
 		if err != nil {
 			return err

@@ -41,7 +41,7 @@ func (a *alterer) rebindIndex(ix catalog.Index) (_ *catalog.Index, err error) {
 		if err == nil && key.Class != "" {
 			err = logical.CheckOperatorClass(key.Class, key.Expr.Type)
 		} else if err == nil && ix.Inverted() {
-			err = retokenize(key)
+			err = retokenize(a.binder, key)
 		}
 		if err != nil {
 			return nil, err
@@ -77,9 +77,8 @@ func (a *alterer) rebind(e *expr.Expr) (*expr.Expr, error) {
 		return nil, err
 	}
 	defer func(own bind.Routines) { a.binder.Routines = own }(a.binder.Routines)
-	if copied := catalog.CallsOf(e); copied != nil {
-		a.binder.Routines = asCopied(a.binder.Routines, copied)
-	}
+	a.binder.Routines = asCopied(a.binder.Routines, catalog.CallsOf(e))
+	a.binder.Routines.ImpliedExtensions = slices.ContainsFunc(catalog.Extensions, func(x catalog.Extension) bool { return e.UsesExtension(x.Name) })
 	bound, err := a.binder.Expr(tree.GetSelectStmt().TargetList[0].GetResTarget().Val, bind.Scope{logical.TableRelation(a.table)}, bind.Clause{Name: "a constraint or an index"})
 	if err != nil {
 		withoutPosition := *pgerr.From(err) // the position is not in the client's text

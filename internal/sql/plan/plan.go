@@ -108,6 +108,7 @@ type Options struct {
 	NoSeqScan, NoIndexScan, NoIndexOnlyScan bool
 	Path                                    catalog.Path
 	ForwardReferences                       bool // a view's literal may name what does not exist yet, as in a restore
+	ImpliedExtensions                       bool // every extension counts as created, as it did before wire.V7
 	Styles                                  datum.Styles
 	Zone                                    *time.Location
 	// Now, unless it is nil, is when a literal such as 'now' is read. Otherwise that is left to each execution.

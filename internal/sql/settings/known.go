@@ -66,6 +66,7 @@ var known = []setting{
 	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
 	{name: "ledgerline.copy_shard", apply: copyShard},
 	{name: "ledgerline.unseen_routines", apply: unseenRoutines},
+	{name: "ledgerline.implied_extensions", initial: "off", apply: impliedExtensions},
 	{name: "ledgerline.wide_rows", initial: "off", apply: wideRows},
 	{name: "ledgerline.past_definitions", initial: "off", apply: flag(func(v *Values, on bool) { v.PastDefinitions = on })},
 	{name: "ledgerline.copy_paced", initial: "off", apply: flag(func(v *Values, on bool) { v.CopyPaced = on })},
@@ -333,6 +334,15 @@ func unseenRoutines(v *Values, value string) (string, error) {
 	}
 	v.Planner.Path.Unseen = value
 	return value, nil
+}
+
+// impliedExtensions is for a restore, and so for superusers.
+func impliedExtensions(v *Values, value string) (string, error) {
+	value, err := flag(func(v *Values, on bool) { v.Planner.ImpliedExtensions = on })(v, value)
+	if v.Planner.ImpliedExtensions && v.text["is_superuser"] != "on" {
+		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.implied_extensions"`)
+	}
+	return value, err
 }
 
 // wideRows is for a restore, and so for superusers.

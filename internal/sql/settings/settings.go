@@ -145,7 +145,8 @@ func (v *Values) With(name, value string) (*Values, error) {
 
 // CheckDefault returns why sessions cannot begin with a setting, if they cannot.
 func CheckDefault(s catalog.Setting) error {
-	if s.Name == "ledgerline.database" || s.Name == "ledgerline.unseen_routines" || s.Name == "ledgerline.wide_rows" || s.Name == "session_authorization" {
+	if s.Name == "ledgerline.database" || s.Name == "ledgerline.unseen_routines" || s.Name == "ledgerline.wide_rows" ||
+		s.Name == "ledgerline.implied_extensions" || s.Name == "session_authorization" {
 		return pgerr.New(pgerr.CantChangeRuntimeParam, "parameter %q cannot have a default", s.Name)
 	}
 	_, err := defaults.With(s.Name, s.Value)

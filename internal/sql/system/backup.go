@@ -69,7 +69,8 @@ type definitions struct {
 	apart    []catalog.NamedSequence // see addTables
 	later    []func()                // see setApart
 	routineOrder
-	hasRivals bool
+	hasRivals         bool
+	impliesExtensions bool // see addExtensions
 }
 
 // listDefinitions takes each step for all databases before the next, so that every table comes before any rows.
@@ -85,6 +86,9 @@ func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.S
 		}
 	}
 	step(all, (*definitions).addScopes)
+	if listsExtensions(schema) {
+		step(all, (*definitions).addExtensions)
+	}
 	step(all, func(d *definitions) { d.apart = d.addTables(d.schema) })
 	step(all, func(d *definitions) {
 		d.addRoutinesAfter(ordinaryTables(d.schema)...)
@@ -127,6 +131,9 @@ func (d *definitions) add(kind string, name catalog.Name, format string, args ..
 	}
 	if d.hasRivals && (kind == "view" || kind == "routine" || kind == "trigger") {
 		format = "SET LOCAL search_path = pg_catalog; " + format // they qualify all but what is built in
+	}
+	if d.impliesExtensions {
+		format = "SET LOCAL ledgerline.implied_extensions = on; " + format
 	}
 	statement := catalog.Path{}.Entering(d.database.Name) + fmt.Sprintf(format, args...)
 	d.rows = append(d.rows, row{text(kind), text(listed), text(statement), datum.NewBool(kind == "table" && d.schema.Table(name).Primary().Constraint)})

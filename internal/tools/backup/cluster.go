@@ -51,6 +51,8 @@ type Options struct {
 
 	// At is the moment to restore, as the user has typed it. Without one it is the latest.
 	At string
+
+	impliesExtensions bool // see extensions.go
 }
 
 // A cluster runs steps on whichever of a cluster's nodes will do them.
@@ -223,10 +225,10 @@ const sessionSettings = `SET TimeZone = 'UTC'; SET statement_timeout = 0; SET se
 	SET ledgerline.detach = off; SET enable_seqscan = on; SET enable_indexscan = off; SET enable_indexonlyscan = off;
 	SET default_transaction_read_only = off; SET idle_in_transaction_session_timeout = 0; SET IntervalStyle = postgres; SET bytea_output = hex`
 
-// allowWideRows lets a session store the rows that new columns have taken past the limit. An earlier release
-// cannot, and a user without the right gets a plainer error from the next step.
-func allowWideRows(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "SET ledgerline.wide_rows = on")
+// turnOn turns on a setting that is for restores. An earlier release lacks the setting, and a user without
+// the right gets a plainer error from the next step.
+func turnOn(ctx context.Context, conn *pgx.Conn, setting string) error {
+	_, err := conn.Exec(ctx, "SET "+setting+" = on")
 	if hasCode(err, pgerr.UndefinedObject) || hasCode(err, pgerr.InsufficientPrivilege) {
 		return nil
 	}
@@ -246,7 +248,10 @@ func (c *cluster) connect(ctx context.Context, n *node) (*pgx.Conn, error) {
 			_, err = conn.Exec(ctx, sessionSettings)
 		}
 		if err == nil {
-			err = allowWideRows(ctx, conn)
+			err = turnOn(ctx, conn, "ledgerline.wide_rows") // for the rows that new columns have taken past the limit
+		}
+		if err == nil && c.impliesExtensions {
+			err = turnOn(ctx, conn, "ledgerline.implied_extensions")
 		}
 		if err != nil {
 			conn.PgConn().Conn().Close()

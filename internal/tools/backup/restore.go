@@ -61,6 +61,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing has been written", err)
 	}
+	options.impliesExtensions = !links[len(links)-1].listsExtensions()
 	c, err := open(ctx, options)
 	if err != nil {
 		return Summary{}, err
@@ -84,6 +85,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	afterRows, ownAttributes := r.sparingOwnUsers(definitions[len(tables):])
 	for _, stage := range []func(context.Context) error{
 		r.begin,
+		r.dropImpliedExtensions,
 		func(ctx context.Context) error { return r.define(ctx, tables) },
 		r.loadFull,
 		r.rollForward,
@@ -91,6 +93,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		func(ctx context.Context) error { return r.alignExistingRoles(ctx, afterRows) },
 		func(ctx context.Context) error { return r.define(ctx, afterRows) },
 		r.defineAgain,
+		r.createImpliedExtensions,
 		r.readNotes,
 		func(ctx context.Context) error { return r.finish(ctx, ownAttributes) },
 	} {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/base/wire"
 )
 
@@ -215,6 +216,21 @@ func (t Type) IsInteger() bool { return t.Is(Int2) || t.Is(Int4) || t.Is(Int8) }
 // IsString reports whether t is text, varchar, char, name or "char".
 func (t Type) IsString() bool {
 	return t.Is(Text) || t.Is(Varchar) || t.Is(Char) || t.Is(Name) || t.Is(InternalChar)
+}
+
+// CatalogName spells t as package pgnames does.
+func (t Type) CatalogName() string {
+	name := t.Kind.String()
+	switch {
+	case t.IsVector():
+		return t.String()
+	case t.Enum != nil:
+		name = pgnames.EnumPrefix + strconv.Itoa(int(t.Enum.ID))
+	}
+	if t.Array {
+		name += "[]"
+	}
+	return name
 }
 
 // String returns t's name in SQL, such as "character varying(10)".

@@ -26,3 +26,8 @@ func (f *Func) Extension() string {
 	}
 	return ExtensionFunctions[f.Name]
 }
+
+// UsesExtension reports whether e, which may be nil, has a function or an operator of an extension.
+func (e *Expr) UsesExtension(extension string) bool {
+	return e.Contains(func(part *Expr) bool { return part.Op == Call && part.Func.Extension() == extension })
+}

@@ -56,10 +56,15 @@ func Named(name string, t datum.Type) (Class, error) {
 			return None, pgerr.New(pgerr.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, t.Base())
 		}
 	}
+	return None, Undefined(name, t)
+}
+
+// Undefined returns the error for a name, which may be empty, that finds no class for a type.
+func Undefined(name string, t datum.Type) *pgerr.Error {
 	if name == "" {
-		return None, pgerr.New(pgerr.UndefinedObject, `data type %s has no default operator class for access method "gin"`, t.Base())
+		return pgerr.New(pgerr.UndefinedObject, `data type %s has no default operator class for access method "gin"`, t.Base())
 	}
-	return None, pgerr.New(pgerr.UndefinedObject, `operator class "%s" does not exist for access method "gin"`, name)
+	return pgerr.New(pgerr.UndefinedObject, `operator class "%s" does not exist for access method "gin"`, name)
 }
 
 // ClassesOf returns the classes that accept a type.

@@ -8,18 +8,22 @@ import (
 	"ledgerline/internal/value/inverted"
 )
 
-// This file has what the catalogs say of inverted indexes, and of the extensions that PostgreSQL needs for them.
+// This file has what the catalogs say of inverted indexes, and of extensions.
 
 const (
 	ginMethod     = 2742
 	firstGinClass = 10300
 )
 
-// fillExtensions lists those that a definition needs, so that PostgreSQL can restore a dump.
+// has reports whether the database has an extension. It has the empty one.
+func (s *snapshot) has(extension string) bool {
+	return extension == "" || s.schema.HasExtension(s.schema.Database(s.path.Database), extension)
+}
+
 func (s *snapshot) fillExtensions(w *writer) {
 	add := w.columns("oid extname extowner extnamespace extrelocatable extversion")
 	for i, e := range catalog.Extensions {
-		if s.local.Needs(e.Name) {
+		if s.has(e.Name) {
 			add(extensionOID(i), e.Name, AdministratorOID, cmp.Or(s.namespaceOID(catalog.PublicName), catalogNamespace), true, e.Version)
 		}
 	}
@@ -31,7 +35,7 @@ func extensionOID(position int) uint32 { return 1<<32 - 16 + uint32(position) }
 func (s *snapshot) fillAvailableExtensions(w *writer) {
 	add := w.columns("name default_version installed_version")
 	for _, e := range catalog.Extensions {
-		add(e.Name, e.Version, e.Version)
+		add(e.Name, e.Version, choose[any](s.has(e.Name), e.Version, nil))
 	}
 }
 
@@ -51,7 +55,7 @@ func ginClassOID(class inverted.Class, kind datum.Kind) uint32 {
 	return firstGinClass + 100 + uint32(class)
 }
 
-func ginClasses() (classes []operatorClass) {
+func (s *snapshot) ginClasses() (classes []operatorClass) {
 	types := []datum.Type{datum.Text.ArrayType()}
 	for _, kind := range datum.Kinds() {
 		if t := kind.Type(); !t.IsSystem() && kind != datum.Unknown && kind != datum.Void {
@@ -60,7 +64,7 @@ func ginClasses() (classes []operatorClass) {
 	}
 	for _, t := range types {
 		for _, class := range inverted.ClassesOf(t) {
-			if class != inverted.Trigrams || t.Is(datum.Text) {
+			if (class != inverted.Trigrams || t.Is(datum.Text)) && s.has(class.Extension()) {
 				classes = append(classes, operatorClass{ginClassOID(class, t.Kind), class.Name(t), choose(t.Array, anyArrayOID, t.OID()), class.IsDefault()})
 			}
 		}

@@ -117,7 +117,7 @@ func (s *snapshot) oidNamed(kind datum.Kind, text string) (uint32, error) {
 	name := parts[len(parts)-1]
 	switch {
 	case kind == datum.RegProc || kind == datum.RegProcedure:
-		if p := procedures().byName[name]; p != nil && (len(parts) == 1 || parts[0] == "pg_catalog") {
+		if p := procedures().byName[name]; p != nil && s.has(expr.ExtensionFunctions[name]) && (len(parts) == 1 || parts[0] == "pg_catalog") {
 			return p.oid, nil
 		}
 		return s.routineNamed(parts, whole)

@@ -76,6 +76,9 @@ func (s *snapshot) fillProcedures(w *writer) {
 	add := w.columns("oid proname prosrc prokind pronargs proargtypes prorettype proisstrict provolatile")
 	for _, oid := range slices.Sorted(maps.Keys(procedures().byOID)) {
 		p := procedures().byOID[oid]
+		if !s.has(expr.ExtensionFunctions[p.name]) {
+			continue
+		}
 		f := choose(p.function != nil, p.function, &expr.Func{Result: datum.Void.Type()})
 		add(oid, p.name, p.name, p.kind, len(p.args), typeOIDs(p.args), typeOIDs([]datum.Type{f.Result})[0], !f.TakesNulls, volatilities[f.Volatility])
 	}

@@ -364,7 +364,11 @@ func (s *snapshot) routineNamed(parts []string, text string) (uint32, error) {
 	switch {
 	case len(found) == 0:
 		undefined := pgerr.New(pgerr.UndefinedFunction, "function %q does not exist", text)
-		return 0, cmp.Or(err, error(pgnames.Function.Missing(strings.TrimPrefix(strings.Join(parts, "."), "pg_catalog."), undefined)))
+		builtin := strings.TrimPrefix(strings.Join(parts, "."), "pg_catalog.")
+		if slices.ContainsFunc(pgnames.Function.Named(builtin), func(e pgnames.Entry) bool { return s.has(e.Extension) }) {
+			return 0, pgnames.Function.Missing(builtin, undefined)
+		}
+		return 0, cmp.Or(err, error(undefined))
 	case len(found) > 1 && !hasTypes:
 		return 0, pgerr.New(pgerr.AmbiguousFunction, "more than one function named %q", text)
 	}

@@ -185,7 +185,7 @@ func (s *snapshot) fillOperatorClasses(w *writer) {
 	for _, class := range operatorClasses() {
 		add(class.oid, class.name, class.input, class.isDefault, btreeMethod)
 	}
-	for _, class := range ginClasses() {
+	for _, class := range s.ginClasses() {
 		add(class.oid, class.name, class.input, class.isDefault, ginMethod)
 	}
 }

@@ -114,6 +114,11 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	for i := range gateways {
 		c.gateways = append(c.gateways, c.nodes[i*len(c.nodes)/gateways])
 	}
+	if c.Inverted {
+		if _, err := first.queryWithRetry(ctx, invertedExtensions); err != nil {
+			return nil, err
+		}
+	}
 	for _, t := range c.allTables() {
 		if err := t.create(ctx, first); err != nil {
 			return nil, err
