@@ -41,6 +41,7 @@ func refused(t *testing.T, phrase string) func(backup.Summary, error) {
 }
 
 const everything = `
+	CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gin;
 	CREATE TABLE kinds (
 		id serial PRIMARY KEY, small smallint DEFAULT -1, flag boolean NOT NULL DEFAULT true, r real, d double precision, n numeric(12,3) DEFAULT 1.5 * 2,
 		s text DEFAULT 'it''s', v varchar(9) DEFAULT 'x', c char(4), b bytea, u uuid, day date DEFAULT current_date, at time(3),

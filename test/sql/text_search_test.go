@@ -104,6 +104,7 @@ func TestTextSearchAnswersAsPostgres(t *testing.T) {
 		}
 	}
 	ours := evaluator(testcluster.Start(t, testcluster.Options{Nodes: 1}).DSNs()[0])
+	ours("CREATE EXTENSION pg_trgm")
 	var theirs func(string) string
 	if *postgres != "" {
 		theirs = evaluator(*postgres)
