@@ -155,6 +155,10 @@ func (p *period) isInPart(c *shard.Change) bool {
 	if p.selected[0].Parts <= 1 {
 		return true
 	}
-	hash, _ := p.tables[c.Index].Primary.Hash(c.Key) // a key that is malformed goes to the first part
+	t, isOld := p.tables[c.Index]
+	if !isOld {
+		t = p.refilled[c.Index]
+	}
+	hash, _ := t.Primary.Hash(c.Key) // a key that is malformed goes to the first part
 	return p.selected[0].hashes().Contains(hash)
 }

@@ -1,0 +1,37 @@
+package feed
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestThePartsOfAFeedShareTheRowsOfARefill(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int); ALTER TABLE t REPLICA IDENTITY FULL")
+	var parts []*consumer
+	for i := range 2 {
+		parts = append(parts, subscribe(t, conn, fmt.Sprint("part", i), fmt.Sprintf("FOR ALL TABLES WITH (part = '%d/2')", i)))
+		parts[i].start(n)
+	}
+	const fill = "INSERT INTO t SELECT n, n FROM generate_series(1, 40) n"
+	copies := make([][]string, len(parts))
+	for _, step := range []string{fill, "ALTER TABLE t ALTER v TYPE numeric USING v / 100.0", "TRUNCATE t; " + fill} {
+		conn.Do(step)
+		for i, part := range parts {
+			part.catchUp(conn, func(changes []change) {
+				for _, x := range changes {
+					copies[i] = slices.DeleteFunc(append(copies[i], x.after), func(row string) bool { return row == x.before || row == "" })
+				}
+			})
+			if len(copies[i]) == 0 {
+				t.Errorf("%s: part %d has no row", step, i)
+			}
+		}
+		got, want := slices.Sorted(slices.Values(slices.Concat(copies...))), slices.Sorted(slices.Values(conn.Rows("SELECT id, v::text FROM t")))
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: the parts have %v, and the table %v", step, got, want)
+		}
+	}
+}
