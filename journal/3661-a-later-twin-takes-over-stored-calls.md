@@ -1,6 +1,6 @@
 # A later twin takes over stored calls
 
-Status: current.
+Status: superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md).
 Subject: Bugs that independent checks found.
 
 An independent check stored calls of the built-in `similarity`, and then made its own `similarity(text, text)`. The calls came to mean the new function after `ALTER COLUMN TYPE`, in a restored parameter's default, and in a dump that was loaded into Ledgerline.

@@ -27,6 +27,7 @@ func TestARestoredPolymorphicCallCannotBeRedirected(t *testing.T) {
 	app := testcluster.Connect(t, supervisor.SecureDSN(c.Node(1).Address(), c.Certs(), "app", "secret"))
 	app.Fails(pgerr.CantChangeRuntimeParam, "ALTER ROLE app SET ledgerline.unseen_routines = 'f'")
 	app.Fails(pgerr.InsufficientPrivilege, "SET ledgerline.unseen_routines = 'f'")
+	app.Fails(pgerr.InsufficientPrivilege, "SET ledgerline.implied_extensions = on")
 }
 
 func TestARestoreKeepsApartTheOverloadsOfOneTable(t *testing.T) {

@@ -63,7 +63,6 @@ func TestAnExtensionTakesAPrivilegeAndHasAnOwner(t *testing.T) {
 	app := node.ConnectAs("app", "ledgerline")
 	app.Do("CREATE EXTENSION IF NOT EXISTS pgcrypto")
 	app.Fails(pgerr.InsufficientPrivilege, "CREATE EXTENSION pg_trgm")
-	app.Fails(pgerr.InsufficientPrivilege, "SET ledgerline.implied_extensions = on")
 	admin.Do("GRANT CREATE ON DATABASE ledgerline TO app")
 	app.Fails(pgerr.InsufficientPrivilege, "DROP EXTENSION pgcrypto")
 	app.Do("CREATE EXTENSION pg_trgm")

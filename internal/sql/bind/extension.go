@@ -26,6 +26,18 @@ func (b *Binder) Lacks(extension string) bool {
 // cannotUse is Lacks for a call that no routine can take. A stored text keeps what it has called, whatever the database has.
 func (b *Binder) cannotUse(extension string) bool { return !b.Pins.isStored && b.Lacks(extension) }
 
+// yieldsToRoutines reports whether an extension's functions of some name stay out of a call for which there are routines.
+// A text from an earlier release can call both, and its casts tell them apart, unless one of its routines IsLoose.
+func (b *Binder) yieldsToRoutines(name string) bool {
+	isCalledLoosely := func(t *catalog.Table) bool { return slices.Contains(b.Pins.routines, t.ID) && IsLoose(t.Routine) }
+	return b.Lacks(expr.ExtensionFunctions[name]) && (!b.Pins.isStored || slices.ContainsFunc(b.Routines.Schema.Overloads(name), isCalledLoosely))
+}
+
+// IsLoose reports whether a routine has a polymorphic or variadic parameter, so that no cast can hold a call to it.
+func IsLoose(r *catalog.Routine) bool {
+	return slices.ContainsFunc(r.Inputs(), func(p catalog.Param) bool { return p.Type.Pseudo != "" || p.Mode == catalog.Variadic })
+}
+
 // usable returns the overloads of a built-in function or an operator, without those of extensions that the database lacks.
 func (b *Binder) usable(overloads []*expr.Func) []*expr.Func {
 	isAbsent := func(f *expr.Func) bool { return b.cannotUse(f.Extension()) }

@@ -279,7 +279,7 @@ func (s clauseBinder) collationOfCall(n *pg.FuncCall, args []*expr.Expr) (string
 
 // Rivals returns the built-in scalar functions with which the routines of a name compete.
 func (b *Binder) Rivals(name string) []*expr.Func {
-	if takesSequence(name) || b.Lacks(expr.ExtensionFunctions[name]) { // MeansRoutine has ruled out the former
+	if takesSequence(name) || b.yieldsToRoutines(name) { // MeansRoutine has ruled out the former
 		return nil
 	}
 	return slices.Concat(b.Functions[name], expr.Builtins(name))

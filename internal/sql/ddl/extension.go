@@ -86,7 +86,6 @@ func errTwin(twin *catalog.Table, extension string) error {
 // checkTakesNoStoredCall refuses an extension whose function might fit a stored call better than the routine that the
 // call means. The call's casts rule that out, except for a parameter that is polymorphic or variadic.
 func (c *Context) checkTakesNoStoredCall(database *catalog.Table, extension string) error {
-	isLoose := func(p catalog.Param) bool { return p.Type.Pseudo != "" || p.Mode == catalog.Variadic }
 	for _, t := range c.Schema().Objects() {
 		for _, id := range t.RoutineUses() {
 			callee := c.Schema().ObjectByID(id)
@@ -94,7 +93,7 @@ func (c *Context) checkTakesNoStoredCall(database *catalog.Table, extension stri
 				continue
 			}
 			isInPublic := c.Schema().DatabaseOf(callee.Namespace) == database && c.Schema().ScopeName(callee.Namespace) == catalog.PublicName
-			if isInPublic && slices.ContainsFunc(callee.Routine.Inputs(), isLoose) {
+			if isInPublic && bind.IsLoose(callee.Routine) {
 				return pgerr.Unsupported("adding an extension with a namesake of %s, which %s calls,", callee.Label(), t.Label()).
 					WithHint("Rename the function first.")
 			}
