@@ -14,7 +14,7 @@ import (
 // restored cluster does not need it, and then list it here.
 func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
-		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision flaws",
+		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision founded flaws",
 		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Columns Indexes Checks Offline Revision CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
 		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt Comment",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
@@ -26,7 +26,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses Sound NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin LockedAs PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
 		reflect.TypeFor[Key]():      "Expr Order Class Tokens",
 		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB MemberOf Settings Defaults Verifier Grants",
-		reflect.TypeFor[Scope]():    "ACL OfDatabaseOwner Node",
+		reflect.TypeFor[Scope]():    "ACL OfDatabaseOwner Node Extensions",
 	} {
 		for field := range typ.Fields() {
 			if !slices.Contains(strings.Fields(known), field.Name) {
