@@ -32,10 +32,12 @@ A 0A000 now counts as ours unless it says `AsInPostgres`. Before, only a message
 - `array_position(NULL, x, NULL)` raised an error that `OTHERS` caught, where PostgreSQL gives NULL.
 - Our guess that an array converts to `oidvector`, and that two untyped arguments can be `anyenum`, was wrong.
 
+When databases got their own extensions, the test failed again: the functions of `plpgsql` were listed as an extension's, which no database had.
+
 Reading the whole table at once took 1.4 MB inside `date_part`, which the test of functions' memory refused.
 
 ## Left as it is
 
 - `to_regproc`, `to_regclass` and `current_setting(name, true)` give NULL for what we lack, since tools probe with them. `to_regtype` of a table gives 0A000, because NULL would say that the user's own type does not exist.
-- A field of a `record` variable that was filled from a system relation's `*` gets 42703 if only PostgreSQL has that column. The variable does not know where its row came from.
+- A `record` variable does not know where its row came from. It counts as a system relation's if that has all of its fields, which errs toward 0A000.
 - An unknown collation, language, access method or extension gets 0A000, misspelt or not. What PostgreSQL has of those depends on its machine.

@@ -1,6 +1,7 @@
 package routines
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -52,6 +53,9 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	for _, valid := range []string{`'{{"}"},{a\}}}'::text[]`, "'a' ~ '(?<!b)a'", "'a' ~ '***:a'", "convert_from('a', 'ISO_8859-5')"} {
 		conn.Fails(pgerr.FeatureNotSupported, try(valid))
 	}
+	const readsField = "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM pg_stat_activity; PERFORM r.%s; EXCEPTION WHEN OTHERS THEN NULL; END'"
+	conn.Fails(pgerr.FeatureNotSupported, fmt.Sprintf(readsField, "backend_xid"))
+	conn.Do(fmt.Sprintf(readsField, "nothing"))
 	for valid, code := range map[string]pgerr.Code{
 		"to_timestamp('2024', 'YYYY')": pgerr.FeatureNotSupported,
 		"row_to_json(ROW(1), true)":    pgerr.FeatureNotSupported,

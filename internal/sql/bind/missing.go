@@ -89,3 +89,15 @@ func (b *Binder) MissingColumn(name string, undefined *pgerr.Error) *pgerr.Error
 	}
 	return pgnames.SystemColumn.Missing(name, undefined)
 }
+
+// missingField is MissingColumn for a record, which another statement may have filled. A record does not know
+// where its row has come from, so it counts as a system relation's if that has all of its several fields.
+func missingField(fields []Column, name string, undefined error) error {
+	for _, r := range pgnames.Relation.All() {
+		isForeign := func(field Column) bool { return !slices.Contains(r.Words, field.Name) }
+		if len(fields) > 1 && slices.Contains(r.Words, name) && !slices.ContainsFunc(fields, isForeign) {
+			return pgerr.Unsupported("the column %s of %s", name, r.Name)
+		}
+	}
+	return undefined
+}

@@ -148,7 +148,7 @@ func (b *Binder) variable(p place) (*expr.Expr, error) {
 	}
 	at := slices.IndexFunc(p.Fields, func(f expr.Field) bool { return f.Name == p.rest[0] })
 	if at < 0 {
-		return nil, ErrNoField(p.Name, p.rest[0])
+		return nil, missingField(ColumnsOf(p.Fields), p.rest[0], ErrNoField(p.Name, p.rest[0]))
 	}
 	return b.fieldAt(p, at), nil
 }

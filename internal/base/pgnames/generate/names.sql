@@ -8,7 +8,8 @@ CREATE EXTENSION pgcrypto;
 CREATE EXTENSION "uuid-ossp";
 
 CREATE FUNCTION pg_temp.extension_of(object oid) RETURNS text RETURN coalesce(
-	(SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE objid = object AND deptype = 'e'), '-');
+	(SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE objid = object AND deptype = 'e'
+		AND extname <> 'plpgsql'), '-'); -- every database has plpgsql
 
 CREATE FUNCTION pg_temp.spelled(namespace oid, name name) RETURNS text RETURN
 	CASE WHEN namespace = 'information_schema'::regnamespace THEN 'information_schema.' ELSE '' END || name;
