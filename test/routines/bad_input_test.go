@@ -53,6 +53,14 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	for _, valid := range []string{`'{{"}"},{a\}}}'::text[]`, "'a' ~ '(?<!b)a'", "'a' ~ '***:a'", "convert_from('a', 'ISO_8859-5')"} {
 		conn.Fails(pgerr.FeatureNotSupported, try(valid))
 	}
+	for _, statement := range []string{
+		"GRANT SELECT ON own TO pg_monitor", "GRANT EXECUTE ON FUNCTION gcd(int, int) TO PUBLIC", "DELETE FROM pg_description",
+		"SET default_text_search_config = german", "PERFORM has_column_privilege('pg_stat_activity', 'backend_xid', 'select')",
+		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger_column(a, b, c)",
+	} {
+		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
+	}
+	conn.Do("DROP FUNCTION IF EXISTS gcd(int, int)")
 	const readsField = "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM pg_stat_activity; PERFORM r.%s; EXCEPTION WHEN OTHERS THEN NULL; END'"
 	conn.Fails(pgerr.FeatureNotSupported, fmt.Sprintf(readsField, "backend_xid"))
 	conn.Do(fmt.Sprintf(readsField, "nothing"))

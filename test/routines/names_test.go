@@ -80,6 +80,7 @@ func usesOfNames() (right, misspelt []string) {
 		pgnames.Relation:     {"SELECT '%s'::regclass"},
 		pgnames.SystemColumn: {"SELECT %s FROM t"},
 		pgnames.SearchConfig: {"SELECT to_tsvector('%s', 'a')"},
+		pgnames.Schema:       {"SELECT '%s'::regnamespace"},
 		pgnames.Role:         {"SELECT '%s'::regrole", "SELECT pg_has_role('%s', 'member')"},
 		pgnames.Setting:      {"SELECT current_setting('%s')", `SHOW "%s"`},
 		pgnames.Unit: {

@@ -31,6 +31,7 @@ const (
 	SystemColumn  Kind = "system-column"
 	OperatorClass Kind = "operator-class" // the access method
 	SearchConfig  Kind = "text-search-configuration"
+	Schema        Kind = "schema"
 	Role          Kind = "role"
 	Setting       Kind = "setting" // in lower case
 	Unit          Kind = "unit"    // of extract and date_trunc
@@ -49,7 +50,7 @@ var lines string
 // tables builds each table when it is first needed, so that a process whose lookups all succeed pays nothing.
 var tables = func() map[Kind]func() map[string][]Entry {
 	all := map[Kind]func() map[string][]Entry{}
-	for _, k := range []Kind{Function, Operator, Type, Cast, Relation, SystemColumn, OperatorClass, SearchConfig, Role, Setting, Unit} {
+	for _, k := range []Kind{Function, Operator, Type, Cast, Relation, SystemColumn, OperatorClass, SearchConfig, Schema, Role, Setting, Unit} {
 		all[k] = sync.OnceValue(k.read)
 	}
 	return all

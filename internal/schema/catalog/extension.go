@@ -83,17 +83,22 @@ var extensionFunctions = sync.OnceValue(func() map[string][]pgnames.Entry {
 // Twins returns the routines in a database's public that have the name and the parameters of an extension's function.
 func (s *Schema) Twins(database *Table, extension string) (twins []*Table) {
 	public := s.byName[Name{database.ID, PublicName}]
-	isSame := func(p Param, word string) bool {
-		return p.Type.Scalar != nil && p.Type.Scalar.CatalogName() == strings.TrimSuffix(word, "?")
-	}
 	for _, f := range extensionFunctions()[extension] {
 		for _, t := range s.Overloads(f.Name) {
-			if public != nil && t.Namespace == public.Inside() && slices.EqualFunc(t.Routine.Inputs(), f.Words, isSame) {
+			if public != nil && t.Namespace == public.Inside() && SameParams(t.Routine.Inputs(), f) {
 				twins = append(twins, t)
 			}
 		}
 	}
 	return twins
+}
+
+// SameParams reports whether some parameters have the types of those of one of PostgreSQL's functions.
+func SameParams(params []Param, f pgnames.Entry) bool {
+	return slices.EqualFunc(params, f.Words, func(p Param, word string) bool {
+		word = strings.TrimSuffix(word, "?")
+		return p.Type.Pseudo == word || p.Type.Scalar != nil && p.Type.Scalar.CatalogName() == strings.Replace(word, "...", "[]", 1)
+	})
 }
 
 // ComputesWith reports whether an index, a check or a default of t has a function, an operator or a class of an extension.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 )
 
 // Users and their privileges are part of the catalog. So a change to them reaches the nodes as any
@@ -229,7 +230,7 @@ func (s *Schema) checkRoleChange(change RoleChange) error {
 	case change.Create && len(s.roles) >= maxRoles:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a cluster can have at most %d roles", maxRoles)
 	case !change.Create && !exists, exists && change.ID != 0 && change.ID != s.roles[change.Name].ID:
-		return pgerr.New(pgerr.UndefinedObject, "role %q does not exist", change.Name)
+		return pgnames.Role.Missing(change.Name, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", change.Name))
 	case change.Name == Administrator && demotes:
 		return pgerr.New(pgerr.InsufficientPrivilege, "role %q must remain a superuser that can log in", Administrator)
 	}

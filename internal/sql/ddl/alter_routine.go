@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 )
@@ -56,6 +57,16 @@ func (c *Context) dispatchRoutine(tree *pg.Node) (command string, err error) {
 	return c.dispatchTrigger(tree)
 }
 
+var errBuiltInRoutine = pgerr.Unsupported("naming a built-in function in this statement")
+
+// isBuiltIn reports whether PostgreSQL would find a function of its own, or of the database's extensions.
+func (c *Context) isBuiltIn(n *pg.ObjectWithArgs, params []catalog.Param) bool {
+	return slices.ContainsFunc(pgnames.Function.Named(bind.BuiltinName(n.Objname)), func(f pgnames.Entry) bool {
+		exists := f.Extension == "" || c.Schema().HasExtension(c.Schema().Database(c.Options.Path.Database), f.Extension)
+		return exists && (n.ArgsUnspecified || catalog.SameParams(params, f))
+	})
+}
+
 // routine finds one by its name and, unless that is enough, the types of its arguments.
 func (c *Context) routine(n *pg.ObjectWithArgs, kind pg.ObjectType) (*catalog.Table, error) {
 	var wanted []catalog.Param
@@ -75,6 +86,8 @@ func (c *Context) routine(n *pg.ObjectWithArgs, kind pg.ObjectType) (*catalog.Ta
 		return !slices.EqualFunc(t.Routine.Inputs(), wanted, func(a, b catalog.Param) bool { return a.Type.OID() == b.Type.OID() })
 	})
 	switch {
+	case len(found) == 0 && c.isBuiltIn(n, wanted):
+		return nil, errBuiltInRoutine
 	case len(found) == 0:
 		return nil, pgerr.New(pgerr.UndefinedFunction, "%s %s(%s) does not exist", word, name.Relname, strings.Join(names, ", "))
 	case len(found) > 1:
@@ -159,6 +172,8 @@ func (c *Context) dropRoutines(s *pg.DropStmt) error {
 		t, err := c.ownRoutine(item.GetObjectWithArgs(), s.RemoveType)
 		if err == nil {
 			c.Edit.Remove(t.ID)
+		} else if s.MissingOk && err == errBuiltInRoutine { // a script that makes a stand-in for a missing function begins so
+			err = pgerr.New(pgerr.UndefinedFunction, "function %s does not exist", bind.BuiltinName(item.GetObjectWithArgs().Objname))
 		}
 		if err := c.skipIf(s.MissingOk, pgerr.UndefinedFunction, c.skipIf(s.MissingOk, pgerr.UndefinedObject, err)); err != nil {
 			return err

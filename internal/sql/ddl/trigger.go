@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
@@ -128,8 +127,6 @@ func (c *Context) setFunction(t *catalog.Table, trigger *catalog.Trigger, name [
 	}
 	function, err := c.routine(&pg.ObjectWithArgs{Objname: name}, pg.ObjectType_OBJECT_FUNCTION)
 	switch {
-	case pgerr.Is(err, pgerr.UndefinedFunction):
-		return pgnames.Function.Missing(bind.BuiltinName(name), pgerr.From(err))
 	case err != nil:
 		return err
 	case function.Routine.Result.Pseudo != catalog.TriggerType:

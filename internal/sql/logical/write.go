@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/value/datum"
@@ -26,6 +27,8 @@ func (b *Builder) written(name *pg.RangeVar, access Access, command string) (sou
 		return source{}, nil, err
 	case relation.View != nil:
 		return source{}, nil, bind.At(pgerr.Unsupported("writing through a view"), name.Location)
+	case relation.System && pgnames.Relation.Has(bind.SystemName(name.Schemaname, name.Relname)):
+		return source{}, nil, bind.At(pgerr.Unsupported("writing to a system catalog"), name.Location)
 	case relation.Table == nil:
 		return source{}, nil, bind.At(pgerr.New(pgerr.WrongObjectType, "%q is not a table", name.Relname), name.Location)
 	case relation.Table.Materialized != nil && name.Relpersistence != filling:

@@ -267,7 +267,9 @@ func copyBatchRows(v *Values, value string) (_ string, err error) {
 
 func searchConfig(_ *Values, value string) (string, error) {
 	config, err := datum.ParseText(datum.RegConfig.Type(), value, nil)
-	if err != nil {
+	if pgerr.Is(err, pgerr.FeatureNotSupported) {
+		return "", err
+	} else if err != nil {
 		return "", errInvalid
 	}
 	return "pg_catalog." + config.Text(), nil

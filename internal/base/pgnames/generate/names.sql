@@ -1,5 +1,9 @@
 BEGIN;
 
+-- This fails if the database has objects of its own, which would be listed.
+DROP SCHEMA public;
+CREATE SCHEMA public;
+
 -- The extensions that Ledgerline has built in. No database here can have another, and so none has another's names.
 CREATE EXTENSION btree_gin;
 CREATE EXTENSION pg_stat_statements;
@@ -53,9 +57,11 @@ UNION ALL
 UNION ALL
 	SELECT 'text-search-configuration', cfgname, oid, NULL FROM pg_ts_config
 UNION ALL
+	SELECT 'schema', nspname, NULL, NULL FROM pg_namespace WHERE nspname ~ '^(pg_[a-z]+|information_schema)$'
+UNION ALL
 	SELECT 'role', rolname, NULL, NULL FROM pg_roles WHERE rolname ^@ 'pg_'
 UNION ALL
-	SELECT 'setting', lower(name), NULL, NULL FROM pg_settings WHERE name NOT LIKE '%.%'
+	SELECT 'setting', lower(name), NULL, NULL FROM pg_settings
 UNION ALL
 	SELECT 'setting', name, NULL, NULL
 	FROM string_to_table('default_with_oids is_superuser role seed session_authorization sort_mem ssl_renegotiation_limit vacuum_mem', ' ') name

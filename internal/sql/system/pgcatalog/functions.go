@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -182,7 +183,10 @@ func (r *relation) columnNamed(name string) (int, error) {
 			return i + 1, nil
 		}
 	}
-	return 0, pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", name, r.name)
+	if r.table == nil && (pgnames.Relation.Lists(r.name, name) || pgnames.Relation.Lists("information_schema."+r.name, name)) {
+		return 0, pgerr.Unsupported("the column %s of %s", name, r.name)
+	}
+	return 0, pgnames.SystemColumn.Missing(name, pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", name, r.name))
 }
 
 func serialSequence(c call) (any, error) {

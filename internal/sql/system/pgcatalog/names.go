@@ -36,7 +36,7 @@ func (s *snapshot) candidates(parts []string) ([]qualifiedName, error) {
 }
 
 func missingSchema(name string) error {
-	return pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", name)
+	return pgnames.Schema.Missing(name, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", name))
 }
 
 func (s *snapshot) relationNamed(text string) (*relation, error) {
