@@ -15,7 +15,6 @@ import (
 	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -147,7 +146,7 @@ func (s *Session) setTimes(env *expr.Env) {
 // ParseText reads a parameter in the session's time zone, and a word such as "now" at its transaction's time.
 func (s *Session) ParseText(t datum.Type, text string) (datum.Datum, error) {
 	if datum.IsRelative(t, text) {
-		text = datetime.Resolve(text, s.TransactionTime(), s.Location())
+		return datum.ParseTextAt(t, text, s.Location(), s.TransactionTime())
 	}
 	return datum.ParseText(t, text, s.Location())
 }

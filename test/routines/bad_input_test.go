@@ -36,6 +36,8 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"date 'BC 1999.032'":          "22007",
 		"date '04:05 1999 032'":       "1999-02-01",
 		"date '1999.032 04:05 BC'":    "1999-02-01 BC",
+		"date 'Mon 1999.032'":         "22007",
+		"date 'y1999m01d08'":          "1999-01-08",
 		"date 'J2451187'":             "1999-01-08",
 		"date 'J9999999999'":          "22008",
 		"date 'J'":                    "22007",

@@ -13,8 +13,6 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
-		CREATE TABLE times (id int PRIMARY KEY, at timestamptz, day date);
-		INSERT INTO times VALUES (1, '2020-01-01', '2020-01-01'), (2, 'infinity', '300000-01-01');
 		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
 		CREATE TABLE twin (LIKE t); INSERT INTO twin VALUES (2, 0);
 		CREATE FUNCTION to_json(r t) RETURNS json LANGUAGE sql RETURN json '0';
@@ -54,15 +52,10 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	conn.Do("CREATE TABLE stamps AS SELECT statement_timestamp(); SELECT pg_sleep(0.001); INSERT INTO stamps SELECT statement_timestamp()")
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT count(*) WHERE EXISTS (SELECT bump() FROM t FOR UPDATE)", "0"},
-		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
-		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
-		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
 		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
 		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
-		{"SELECT try($$date 'y1999m01d08'$$)", "ok"},
 		{"SELECT try($$extract(julian FROM now())$$)", "ok"},
 		{"SELECT try($$'a'::text ~<~ 'b'$$)", "ok"},
-		{"SELECT try($$date 'Mon 1999.032'$$)", "caught"},
 		{"SELECT what FROM log", "STATEMENT"},
 		{"SELECT visits()", "2"},
 		{"SELECT id, wrapped() FROM pair ORDER BY id FOR UPDATE", "1|0"},

@@ -410,7 +410,7 @@ func (b *Binder) repeat(subtrees []*expr.Expr) error {
 // literal reads the text of a constant.
 func (b *Binder) literal(t datum.Type, text string) (*expr.Expr, error) {
 	b.UsedLabels = b.UsedLabels.with(t)
-	d, err := datum.ParseText(b.Labels.of(t), text, b.Zone)
+	d, err := datum.ParseTextAt(b.Labels.of(t), text, b.Zone, b.Now)
 	if err == nil {
 		err = b.Meter.Step(d.Work())
 	}

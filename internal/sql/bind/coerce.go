@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -144,8 +142,7 @@ func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) 
 		return expr.NewParam(e.Index, t), nil
 	case e.Value.IsNull():
 		return expr.NewConst(datum.Null, t), nil
-	case relative && !b.Now.IsZero():
-		text = datetime.Resolve(text, b.Now, cmp.Or(b.Zone, time.UTC))
+	case relative && !b.Now.IsZero(): // the literal is read at that time
 	case c == dateCategory && strings.EqualFold(text, "now"):
 		return b.coerce(expr.NewCall(expr.Builtins("now")[0]), t, expr.Explicit)
 	case relative:
@@ -154,7 +151,7 @@ func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) 
 	}
 	literal, err := b.literal(t, text)
 	if err == nil && b.OnLiteral != nil {
-		b.OnLiteral(int32(e.Index), e.Value.Text(), literal)
+		b.OnLiteral(int32(e.Index), text, literal)
 	}
 	return literal, At(err, int32(e.Index))
 }

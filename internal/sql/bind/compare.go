@@ -127,7 +127,7 @@ func (b *Binder) CompareRows(op expr.Op, left, right []*expr.Expr) (*expr.Expr, 
 	case op == expr.NotEqual || op == expr.Distinct:
 		return expr.NewOr(pairs...), nil
 	}
-	return &expr.Expr{Op: expr.RowCompare, Compare: op, Type: boolType, Args: fields}, nil
+	return (&expr.Expr{Op: expr.RowCompare, Compare: op, Type: boolType, Args: fields}).MarkCompared(), nil
 }
 
 // between compares with each bound. SYMMETRIC also tries them swapped.
@@ -205,7 +205,10 @@ func (b *Binder) inList(value *expr.Expr, list []*expr.Expr) (*expr.Expr, error)
 	for i := 0; i < len(list) && err == nil; i++ {
 		left, list[i], err = b.Comparable(expr.Equal, value, list[i])
 	}
-	return &expr.Expr{Op: expr.In, Type: boolType, Args: append([]*expr.Expr{left}, list...)}, err
+	if err != nil {
+		return nil, err
+	}
+	return &expr.Expr{Op: expr.In, Type: boolType, Args: append([]*expr.Expr{left.AsCompared()}, list...)}, nil
 }
 
 // quantified binds value op ANY (array), or ALL.
@@ -243,5 +246,8 @@ func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, 
 	if args[0], err = s.operand(value, l); err == nil {
 		args[1], err = s.operand(array, r.ArrayOf())
 	}
-	return &expr.Expr{Op: quantifier, Compare: op, Type: boolType, Args: args}, err
+	if err != nil {
+		return nil, err
+	}
+	return (&expr.Expr{Op: quantifier, Compare: op, Type: boolType, Args: args}).MarkCompared(), nil
 }

@@ -205,6 +205,9 @@ func (b *Builder) quantified(n *pg.SubLink, left []*expr.Expr, sub *Subquery) (_
 		if left[i], right[i], err = b.operands(symbol, left[i], right[i]); err != nil {
 			return nil, err
 		}
+		if isComparison {
+			left[i], right[i] = left[i].AsCompared(), right[i].AsCompared()
+		}
 		slots[i], slots[width+i] = expr.NewColumn(i, left[i].Type), expr.NewColumn(width+i, right[i].Type)
 	}
 	if isComparison {

@@ -130,7 +130,7 @@ func (b *bounds) appendPoint(dst []table.Range, buffer []datum.Datum, env *expr.
 func evalUntilNull(buffer []datum.Datum, exprs []*expr.Expr, env *expr.Env) ([]datum.Datum, error) {
 	values := slices.Grow(buffer, len(exprs))
 	for _, e := range exprs {
-		value, err := e.EvalToCompare(env)
+		value, err := e.Eval(env, nil)
 		if err != nil || value.IsNull() {
 			return values, err
 		}
@@ -206,7 +206,7 @@ func (c *constraint) extendInParallel(prefixes [][]datum.Datum, env *expr.Env) (
 	if source == nil {
 		source = c.parallel.Args[1]
 	}
-	value, err := source.EvalToCompare(env)
+	value, err := source.Eval(env, nil)
 	switch {
 	case err != nil || value.IsNull():
 	case c.equal != nil:

@@ -153,7 +153,7 @@ func comparison(key, subject *expr.Expr, op expr.Op, value *expr.Expr) *constrai
 		c.equal = value
 	}
 	c.values = func(env *expr.Env) (valueSet, error) {
-		v, err := value.EvalToCompare(env)
+		v, err := value.Eval(env, nil)
 		if err != nil {
 			return valueSet{}, err
 		}

@@ -36,7 +36,7 @@ func (r *arrayReader) add(element Datum) error {
 	return nil
 }
 
-func parseArray(elem Type, text string, zone *time.Location) (Datum, error) {
+func parseArray(elem Type, text string, zone *time.Location, now time.Time) (Datum, error) {
 	malformed := func() (Datum, error) {
 		return Null, pgerr.New(pgerr.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
 	}
@@ -66,7 +66,7 @@ func parseArray(elem Type, text string, zone *time.Location) (Datum, error) {
 		case rest == "" || word == "" && !literal:
 			return malformed()
 		case literal || !strings.EqualFold(word, "NULL"):
-			if element, err = ParseText(elem, word, zone); err != nil {
+			if element, err = ParseTextAt(elem, word, zone, now); err != nil {
 				return Null, err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // This file has the types that only the system catalogs use.
@@ -112,7 +113,7 @@ func (t Type) FirstIndex() int {
 }
 
 func parseVector(elem Type, text string) (Datum, error) {
-	return parseArray(elem, "{"+strings.Join(strings.Fields(text), ",")+"}", nil)
+	return parseArray(elem, "{"+strings.Join(strings.Fields(text), ",")+"}", nil, time.Time{})
 }
 
 func appendZeroBased(dst []byte, t Type, array Datum) []byte {

@@ -24,7 +24,7 @@ const (
 // LoadZone finds the time zone that SET TimeZone names.
 func LoadZone(name string) (*time.Location, error) { return datetime.LoadZone(name) }
 
-// IsRelative reports whether text, as a value of type t, depends on when it is read. See datetime.Resolve.
+// IsRelative reports whether text, as a value of type t, depends on when it is read. See ParseTextAt.
 func IsRelative(t Type, text string) bool {
 	return Date <= t.Kind && t.Kind <= TimestampTZ && datetime.IsRelative(text)
 }
@@ -32,6 +32,11 @@ func IsRelative(t Type, text string) bool {
 // ParseText reads a value of type t in PostgreSQL's text format, and fits it to
 // t's modifier as an assignment does. A nil zone is UTC.
 func ParseText(t Type, text string, zone *time.Location) (Datum, error) {
+	return ParseTextAt(t, text, zone, time.Time{})
+}
+
+// ParseTextAt is ParseText where a word such as "today" is meant at a given time, and not by the clock.
+func ParseTextAt(t Type, text string, zone *time.Location, now time.Time) (Datum, error) {
 	if err := checkEncoding(text); err != nil {
 		return Null, err
 	}
@@ -39,19 +44,19 @@ func ParseText(t Type, text string, zone *time.Location) (Datum, error) {
 		return parseVector(t.Elem(), text)
 	}
 	if t.Array {
-		return parseArray(t.Elem(), text, zone)
+		return parseArray(t.Elem(), text, zone, now)
 	}
 	if t.Enum != nil {
 		return t.Enum.parse(text)
 	}
-	d, err := parseScalar(t.Kind, text, zone)
+	d, err := parseScalar(t.Kind, text, zone, now)
 	if err != nil {
 		return Null, err
 	}
 	return t.Fit(d, false)
 }
 
-func parseScalar(k Kind, text string, zone *time.Location) (Datum, error) {
+func parseScalar(k Kind, text string, zone *time.Location, now time.Time) (Datum, error) {
 	integer := func(n int64, err error) (Datum, error) { return NewInt(n), err }
 	switch k {
 	case Bool:
@@ -78,13 +83,13 @@ func parseScalar(k Kind, text string, zone *time.Location) (Datum, error) {
 	case UUID:
 		return parseUUID(text)
 	case Date:
-		return integer(datetime.ParseDate(text, zone))
+		return integer(datetime.ParseDate(text, zone, now))
 	case Time:
-		return integer(datetime.ParseTime(text, zone))
+		return integer(datetime.ParseTime(text, zone, now))
 	case Timestamp:
-		return integer(datetime.ParseTimestamp(text, zone))
+		return integer(datetime.ParseTimestamp(text, zone, now))
 	case TimestampTZ:
-		return integer(datetime.ParseInstant(text, zone))
+		return integer(datetime.ParseInstant(text, zone, now))
 	case Interval:
 		v, err := datetime.ParseInterval(text)
 		return NewInterval(v), err

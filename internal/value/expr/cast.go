@@ -126,14 +126,16 @@ func (e *Expr) cast(env *Env, d datum.Datum, from, to datum.Type) (_ datum.Datum
 	default:
 		env.reserve(8 * len(d.Text())) // a long text ends in an error that quotes it
 	}
-	if from.IsString() && !env.TransactionTime.IsZero() && datum.IsRelative(to, d.Text()) {
-		env.reserve(32 * len(d.Text()))
-		d = datum.NewText(datetime.Resolve(d.Text(), env.TransactionTime, cmp.Or(e.zone, env.Zone)))
-	}
-	if e.former && e.hasFormerCast() {
+	given := d
+	if from.IsString() && datum.Date <= to.Kind && to.Kind <= datum.TimestampTZ {
+		d, err = datum.ParseTextAt(to.Base(), d.Text(), cmp.Or(e.zone, env.Zone), env.TransactionTime)
+	} else if e.former && e.hasFormerCast() {
 		d, err = convertFormerly(d, from, to.Base())
 	} else {
 		d, err = convert(d, from, to.Base(), cmp.Or(e.zone, env.Zone))
+	}
+	if err == datetime.ErrTimestampRange && e.compared {
+		return beyondTimestamps(given), nil
 	}
 	if err != nil || d.IsNull() {
 		return datum.Null, err

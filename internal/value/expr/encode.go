@@ -58,7 +58,9 @@ func (e *Expr) wire(c *wire.Codec, depth int) {
 	}
 	if !e.wellFormed() {
 		c.Fail()
-	} else if e.Op == In {
+		return
+	}
+	if e.MarkCompared(); e.Op == In {
 		e.sorted = allConstant(e.Args[1:]) && slices.IsSortedFunc(e.Args[1:], compareConstants)
 	}
 }

@@ -246,14 +246,9 @@ func (op Op) apply(env *Env, left, right datum.Datum) datum.Datum {
 func (e *Expr) evalComparison(env *Env, row []datum.Datum) (datum.Datum, error) {
 	left, err := e.Args[0].eval(env, row)
 	if err != nil {
-		if left, err = e.Args[0].asFarDate(env, row, err); err != nil {
-			return datum.Null, err
-		}
+		return datum.Null, err
 	}
 	right, err := e.Args[1].eval(env, row)
-	if err != nil {
-		right, err = e.Args[1].asFarDate(env, row, err)
-	}
 	switch {
 	case e.Op.IsComparison():
 		return e.Op.apply(env, left, right), err

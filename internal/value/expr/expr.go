@@ -85,9 +85,10 @@ type Expr struct {
 	Index    int         // for Column, Param and Subquery; for Any, see ParallelAny
 	Func     *Func       // for Call and Subquery
 
-	sorted bool           // for In: the list is of constants, in order
-	former bool           // for Cast: see network_former.go
-	zone   *time.Location // for Cast and Call: the time zone that Fold fixed
+	sorted   bool           // for In: the list is of constants, in order
+	former   bool           // for Cast: see network_former.go
+	compared bool           // for Cast: see compared.go
+	zone     *time.Location // for Cast and Call: the time zone that Fold fixed
 }
 
 var boolType = datum.Bool.Type()
@@ -103,7 +104,7 @@ func NewParam(index int, t datum.Type) *Expr { return &Expr{Op: Param, Type: t, 
 
 // NewCompare returns a comparison, or a Distinct.
 func NewCompare(op Op, left, right *Expr) *Expr {
-	return &Expr{Op: op, Type: boolType, Args: []*Expr{left, right}}
+	return &Expr{Op: op, Type: boolType, Args: []*Expr{left.AsCompared(), right.AsCompared()}}
 }
 
 // NewAnd returns the conjunction of those args that are not nil, or nil if all are.

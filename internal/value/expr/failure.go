@@ -2,7 +2,6 @@ package expr
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -108,74 +107,4 @@ func (e *Expr) takesAnyValue(arg int) bool {
 			(slices.Contains(totalFunctions, name) || arg == 0 && slices.Contains(patternOperators, name) || arg == 1 && slices.Contains(unitFunctions, name))
 	}
 	return true
-}
-
-// EvalToCompare is Eval for one side of a comparison.
-func (e *Expr) EvalToCompare(env *Env) (datum.Datum, error) {
-	d, failure := e.Eval(env, nil)
-	if failure == nil || e.Op != Cast || !pgerr.Is(failure, pgerr.DatetimeFieldOverflow) {
-		return d, failure
-	}
-	date, err := e.Args[0].Eval(env, nil)
-	if err != nil {
-		return d, failure
-	}
-	return e.withArgs([]*Expr{NewConst(date, e.Args[0].Type)}).asFarDate(env, nil, failure)
-}
-
-// asFarDate is given the failure of a comparison's operand. A date that is too late to be cast
-// to a timestamp compares as later than all of them, and as earlier than infinity.
-func (e *Expr) asFarDate(env *Env, row []datum.Datum, failure error) (datum.Datum, error) {
-	toTimestamp := e.Op == Cast && (e.Type.Is(datum.Timestamp) || e.Type.Is(datum.TimestampTZ))
-	if !toTimestamp || !e.Args[0].Type.Is(datum.Date) || !IsDataError(failure) || !e.isSelfContained() || e.Args[0].Contains(isComparison) {
-		return datum.Null, failure
-	}
-	if date, err := e.Args[0].Eval(env, row); err != nil || date.Int() < 0 {
-		return datum.Null, failure
-	}
-	return datum.NewInt(math.MaxInt64 - 1), nil
-}
-
-// isComparison keeps asFarDate from evaluating nested comparisons twice at each level.
-func isComparison(e *Expr) bool {
-	return e.Op.IsComparison() || e.Op == Distinct || e.Op == Any || e.Op == All
-}
-
-// againstInfinity has, for each comparison of a timestamp with a far date, the one with infinity that gives the same.
-var againstInfinity = [...]Op{Equal: Greater, NotEqual: LessEqual, Less: Less, LessEqual: Less, Greater: GreaterEqual, GreaterEqual: GreaterEqual}
-
-// foldFarDate is given the failure of folding e's operands. It folds a comparison with such a date.
-func (f folder) foldFarDate(e *Expr, failure error) (*Expr, error) {
-	if !e.Op.IsComparison() || !pgerr.Is(failure, pgerr.DatetimeFieldOverflow) {
-		return nil, failure
-	}
-	e, err := e.mapArgs(func(arg *Expr) (*Expr, error) {
-		if arg.Op != Cast || !arg.Args[0].Type.Is(datum.Date) || arg.Contains(isComparison) {
-			return arg, nil
-		}
-		return arg.mapArgs(f.fold)
-	})
-	if err != nil {
-		return nil, failure
-	}
-	varies := func(arg *Expr) bool { return arg.Op != Const && (arg.Op != Cast || arg.Args[0].Op != Const) }
-	if !slices.ContainsFunc(e.Args, varies) {
-		d, err := e.eval(f.env, nil)
-		if err != nil {
-			return nil, failure
-		}
-		return NewConst(d, e.Type), nil
-	}
-	for i, op := range [2]Op{e.Op.Flip(), e.Op} {
-		date := e.Args[i]
-		if varies(date) {
-			continue
-		}
-		if _, err := date.eval(f.env, nil); err == nil {
-			continue
-		} else if _, err := date.asFarDate(f.env, nil, err); err == nil {
-			return f.fold(NewCompare(againstInfinity[op], e.Args[1-i], NewConst(datum.NewInt(math.MaxInt64), date.Type)))
-		}
-	}
-	return nil, failure
 }

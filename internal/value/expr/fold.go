@@ -77,10 +77,9 @@ func (f folder) fold(e *Expr) (*Expr, error) {
 		return f.foldCoalesce(e)
 	}
 	mark := f.env.held
-	whole := e
 	e, err := e.mapArgs(f.fold)
 	if err != nil {
-		return f.foldFarDate(whole, err)
+		return nil, err
 	}
 	volatility := e.ownVolatility()
 	switch {

@@ -116,7 +116,7 @@ var timeFunctions = []builtin{
 		if err != nil {
 			return datum.Null, err
 		}
-		return truncate(&a, zone)
+		return truncate(&a, zone.Rules)
 	}},
 	{"date_trunc(text, interval) interval", func(_ *Env, a Args) (datum.Datum, error) {
 		if v, ok := datetime.ParseField(a.At(0).Text()).TruncateInterval(a.At(1).Interval()); ok {
@@ -124,8 +124,8 @@ var timeFunctions = []builtin{
 		}
 		return datum.Null, unitError(&a)
 	}},
-	{"timezone(text, timestamptz) timestamp copies=9", atTimeZone(datetime.ToLocal)},
-	{"timezone(text, timestamp) timestamptz copies=9", atTimeZone(datetime.FromLocal)},
+	{"timezone(text, timestamptz) timestamp copies=9", atTimeZone(datetime.Zone.ToLocal)},
+	{"timezone(text, timestamp) timestamptz copies=9", atTimeZone(datetime.Zone.FromLocal)},
 	{"timezone(interval, timestamptz) timestamp", atOffset(datetime.ToLocal)},
 	{"timezone(interval, timestamp) timestamptz", atOffset(datetime.FromLocal)},
 	{"age(timestamp, timestamp) interval", partial2(datetime.Age)},
@@ -148,7 +148,7 @@ func transactionTime(env *Env, a Args) (datum.Datum, error) {
 	return convert(datum.NewTimestamp(env.TransactionTime), datum.TimestampTZ.Type(), a.call.Func.Result, env.Zone)
 }
 
-func atTimeZone(shift func(int64, *time.Location) (int64, error)) evalFunc {
+func atTimeZone(shift func(datetime.Zone, int64) (int64, error)) evalFunc {
 	return partial2(func(name string, timestamp int64) (int64, error) {
 		if !datetime.Finite(timestamp) {
 			return timestamp, nil
@@ -157,7 +157,7 @@ func atTimeZone(shift func(int64, *time.Location) (int64, error)) evalFunc {
 		if err != nil {
 			return 0, err
 		}
-		return shift(timestamp, zone)
+		return shift(zone, timestamp)
 	})
 }
 

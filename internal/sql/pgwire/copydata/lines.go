@@ -11,7 +11,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/datum/datetime"
 )
 
 // endMarker, alone on a line, ends the data.
@@ -93,10 +92,7 @@ func (r *lineReader) Next(row []datum.Datum) error {
 }
 
 func (r *lineReader) parse(t datum.Type, text string) (datum.Datum, error) {
-	if datum.IsRelative(t, text) {
-		text = datetime.Resolve(text, r.now, r.zone)
-	}
-	return datum.ParseText(t, text, r.zone)
+	return datum.ParseTextAt(t, text, r.zone, r.now)
 }
 
 // locateInRow blames the encoding if that is wrong too, as it is the likelier cause.

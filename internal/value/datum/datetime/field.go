@@ -41,8 +41,8 @@ var fieldTable = [...]struct {
 	names string
 	unit  Interval
 }{
-	Microseconds: {"microsecond microseconds us usec usecs", Interval{Micros: 1}},
-	Milliseconds: {"millisecond milliseconds ms msec msecs", Interval{Micros: 1000}},
+	Microseconds: {"microsecond microseconds us usec usecs usecond useconds", Interval{Micros: 1}},
+	Milliseconds: {"millisecond milliseconds ms msec msecs msecond mseconds", Interval{Micros: 1000}},
 	Seconds:      {"second seconds s sec secs", Interval{Micros: Second}},
 	Minutes:      {"minute minutes m min mins", Interval{Micros: Minute}},
 	Hours:        {"hour hours h hr hrs", Interval{Micros: Hour}},
@@ -68,14 +68,14 @@ var fieldsByName = func() map[string]Field {
 	byName := map[string]Field{}
 	for field, entry := range fieldTable {
 		for name := range strings.FieldsSeq(entry.names) {
-			byName[name] = Field(field)
+			byName[name[:min(len(name), significantLetters)]] = Field(field)
 		}
 	}
 	return byName
 }()
 
 // ParseField returns the field with the given name, or NoField.
-func ParseField(name string) Field { return fieldsByName[strings.ToLower(name)] }
+func ParseField(name string) Field { return lookUp(fieldsByName, name) }
 
 func (f Field) unit() Interval { return fieldTable[f].unit }
 

@@ -93,23 +93,22 @@ func Format(t time.Time, template string, step func()) (string, error) {
 
 // acceptPattern takes a name in upper or in lower case, and that of a month or a day also with a capital.
 func (s *scanner) acceptPattern(p pattern) bool {
-	rest := *s
-	if !rest.acceptWord(p.name) {
+	if len(*s) < len(p.name) {
 		return false
 	}
 	spelling, lower := string(*s)[:len(p.name)], strings.ToLower(p.name)
 	if capitalized := len(p.layout) > 1 && p.layout != strings.ToUpper(p.layout); spelling != p.name && spelling != lower && (!capitalized || spelling != p.name[:1]+lower[1:]) {
 		return false
 	}
-	*s = rest
+	*s = (*s)[len(p.name):]
 	return true
 }
 
 // appendLiteral moves one byte of a template to out, or a text in quotes. A backslash escapes a quote,
 // and between quotes anything.
 func (s *scanner) appendLiteral(out []byte) []byte {
-	quoted := s.accept(`"`)
-	for *s != "" && !(quoted && s.accept(`"`)) {
+	quoted := s.accept(quote)
+	for *s != "" && !(quoted && s.accept(quote)) {
 		if len(*s) > 1 && (*s)[0] == '\\' && (quoted || (*s)[1] == '"') {
 			*s = (*s)[1:]
 		}

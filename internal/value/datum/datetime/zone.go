@@ -20,18 +20,6 @@ const (
 	maxZoneName = 255
 )
 
-// abbreviations holds the minutes east of UTC of the common short names. It has
-// every one that is also the name of a zone, since PostgreSQL prefers the
-// abbreviation, and none whose meaning has changed over the years.
-var abbreviations = map[string]int{
-	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0,
-	"wet": 0, "bst": 60, "cet": 60, "cest": 120, "met": 60, "mest": 120, "eet": 120, "eest": 180,
-	"wat": 60, "sast": 120, "eat": 180, "ist": 120, "idt": 180, "pkt": 300, "ict": 420, "hkt": 480, "jst": 540, "kst": 540,
-	"awst": 480, "acst": 570, "acdt": 630, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
-	"hst": -600, "akst": -540, "akdt": -480, "pst": -480, "pdt": -420, "mst": -420, "mdt": -360,
-	"cst": -360, "cdt": -300, "est": -300, "edt": -240, "ast": -240, "adt": -180, "nst": -210, "ndt": -150, "brt": -180,
-}
-
 // LoadZone finds a zone as SET TimeZone does. A number of hours ("-8") and an
 // interval ("INTERVAL '-08:00'") count east from UTC. Anything else is a name in
 // the tz database or a POSIX zone ("UTC+8", "+08:00"), which counts west.
@@ -76,23 +64,6 @@ func offsetZone(secondsEast float64) (*time.Location, error) {
 	return findZone(fmt.Sprintf("<+%s>-%[1]s", clock))
 }
 
-// ParseZone finds a zone as a timestamp's text and AT TIME ZONE do. They know
-// abbreviations, and take even a bare number to be in the POSIX form.
-func ParseZone(name string) (*time.Location, error) {
-	if minutes, ok := abbreviations[strings.ToLower(name)]; ok {
-		return time.FixedZone(name, minutes*60), nil
-	}
-	return findZone(name)
-}
-
-// UsesZoneDatabase reports whether ParseZone takes a name's rules from the tz
-// database, where the next edition may change them.
-func UsesZoneDatabase(name string) bool {
-	name = strings.ToLower(name)
-	_, abbreviated := abbreviations[name]
-	return !abbreviated && zoneDatabase()[name] != nil && !strings.HasPrefix(name, "etc/") // those are fixed offsets
-}
-
 func findZone(name string) (*time.Location, error) {
 	if strings.EqualFold(name, "UTC") {
 		return time.UTC, nil
@@ -130,9 +101,19 @@ func FromLocal(local int64, zone *time.Location) (int64, error) {
 	if !Finite(local) {
 		return local, nil
 	}
+	return Check(local - offsetAtLocal(local, zone))
+}
+
+func offsetAtLocal(local int64, zone *time.Location) int64 {
 	offset := Offset(local+Day, zone)
 	if Offset(local-offset, zone) != offset {
-		offset = Offset(local-Day, zone)
+		return Offset(local-Day, zone)
 	}
-	return Check(local - offset)
+	return offset
+}
+
+// isFixed reports whether a zone has only ever had one offset. Any other began with a local mean time, or has a summer.
+func isFixed(zone *time.Location) bool {
+	winter := Offset(0, zone)
+	return Offset(182*Day, zone) == winter && Offset(-1000*365*Day, zone) == winter
 }

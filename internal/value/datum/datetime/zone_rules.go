@@ -47,8 +47,8 @@ var zoneDatabase = sync.OnceValue(func() map[string]func() (*time.Location, erro
 // The parts of a POSIX zone, such as CET-1CEST,M3.5.0,M10.5.0/3. As in PostgreSQL,
 // the name of standard time may be empty.
 const (
-	posixLetters = `<[^>]*>|[^<\d,:+-][^\d,+-]*`
-	posixOffset  = `[+-]?\d{1,3}(?::[0-5]?\d){0,2}`
+	posixLetters = `<[^>]*>|[^<\d,+-][^\d,+-]*`
+	posixOffset  = `[+-]?\d+(?::\d+){0,2}`
 	posixChange  = `,(?:J?\d{1,3}|M(?:[1-9]|1[0-2])\.[1-5]\.[0-6])(?:/` + posixOffset + `)?`
 )
 
@@ -66,9 +66,12 @@ func posixZone(name string) *time.Location {
 		return nil
 	}
 	standard, offset, summer, summerOffset, changes := strings.Trim(m[1], "<>"), m[2], m[3], m[4], m[5]
-	rule := fmt.Sprintf("<%s>%s", standard, offset)
+	if strings.HasPrefix(name, ":") || strings.HasPrefix(summer, ":") && strings.Count(offset, ":") < 2 {
+		return nil
+	}
+	rule := fmt.Sprintf("<%s>%s", standard, carryLeapSecond(offset))
 	if summer != "" {
-		rule += fmt.Sprintf("<%s>%s%s", strings.Trim(summer, "<>"), summerOffset, changes)
+		rule += fmt.Sprintf("<%s>%s%s", strings.Trim(summer, "<>"), carryLeapSecond(summerOffset), changes)
 	}
 	// Package time reads such a rule only as the footer of a TZif file (RFC 8536).
 	// This one has no transitions, and one local time type, whose offset is
@@ -87,4 +90,14 @@ func posixZone(name string) *time.Location {
 		return nil
 	}
 	return zone
+}
+
+// carryLeapSecond respells an offset with 60 seconds, which PostgreSQL takes and package time does not.
+func carryLeapSecond(offset string) string {
+	unsigned := strings.TrimLeft(offset, "+-")
+	c, err := readClock(scanner(unsigned))
+	if err != nil || c.seconds != 60 || !fitsInt32(c.hours) {
+		return offset
+	}
+	return string(AppendTime([]byte(offset[:len(offset)-len(unsigned)]), uint64(c.total())))
 }
