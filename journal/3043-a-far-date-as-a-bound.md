@@ -1,6 +1,6 @@
 # A far date failed as the bound of a scan
 
-Status: current.
+Status: superseded by [4401](4401-a-comparisons-cast-does-not-fail.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check ([2854](2854-more-small-differences.md)). `at < date '300000-01-01'` got 22008 on an indexed `timestamptz`.

@@ -1,6 +1,6 @@
 # Two corners still differ from PostgreSQL
 
-Status: current.
+Status: superseded by [4401](4401-a-comparisons-cast-does-not-fail.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check. No fix has been tried.

@@ -1,6 +1,6 @@
 # A day of the year was read after a time
 
-Status: current.
+Status: superseded by [4400](4400-dates-follow-postgresqls-rules.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check of [3531](3531-others-missed-bad-input.md), which caused it. `'04:05 1999.032'` and `'BC 1999.032'` became dates. PostgreSQL refuses them.

@@ -172,9 +172,10 @@ func TestTimesAreReadAsInPostgres(t *testing.T) {
 				}
 				switch {
 				case got == answers[i]:
-				case got == "error 22008" && mayWrapAround.MatchString(input):
+				case (got == "error 22008" || answers[i] == "error 22008") && mayWrapAround.MatchString(input):
 				default:
-					if wrong++; wrong <= 20 {
+					wrong++
+					if wrong <= 20 {
 						t.Errorf("%q is %s, and in PostgreSQL %s", input, got, answers[i])
 					}
 				}

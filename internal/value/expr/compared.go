@@ -13,7 +13,7 @@ import (
 
 // AsCompared returns e as an operand of a comparison. Its value must serve for nothing else.
 func (e *Expr) AsCompared() *Expr {
-	if e.Op != Cast || e.compared || e.Type.Kind != datum.Timestamp && e.Type.Kind != datum.TimestampTZ {
+	if e == nil || e.Op != Cast || e.compared || e.Type.Kind != datum.Timestamp && e.Type.Kind != datum.TimestampTZ {
 		return e
 	}
 	if from := e.Args[0].Type.Kind; from != datum.Date && from != datum.Timestamp {

@@ -60,7 +60,8 @@ func (e *Expr) wire(c *wire.Codec, depth int) {
 		c.Fail()
 		return
 	}
-	if e.MarkCompared(); e.Op == In {
+	e.MarkCompared()
+	if e.Op == In {
 		e.sorted = allConstant(e.Args[1:]) && slices.IsSortedFunc(e.Args[1:], compareConstants)
 	}
 }

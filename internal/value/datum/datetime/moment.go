@@ -202,7 +202,8 @@ func (m *moment) decodeClock(text string) (err error) {
 	if !m.takeTimeLabel() {
 		return errSyntax
 	}
-	if m.clock, err = readClock(scanner(text)); err == nil && (!m.timeOnly && m.exceedsDay() || !fitsInt32(m.hours)) {
+	m.clock, err = readClock(scanner(text))
+	if err == nil && (!m.timeOnly && m.exceedsDay() || !fitsInt32(m.hours)) {
 		return errField
 	}
 	return err
@@ -213,7 +214,8 @@ func (m *moment) decodeOffset(sign byte, s scanner) error {
 	length := len(s)
 	hours, minutes, seconds := s.integer(), int64(0), int64(0)
 	if s.accept(colon) {
-		if minutes = s.integer(); s.accept(colon) {
+		minutes = s.integer()
+		if s.accept(colon) {
 			seconds = s.integer()
 		}
 	} else if s == "" && length > 2 {
@@ -225,7 +227,8 @@ func (m *moment) decodeOffset(sign byte, s scanner) error {
 	case s != "":
 		return errSyntax
 	}
-	if m.offset = (clock{hours, minutes, seconds, 0}).total(); sign == '-' {
+	m.offset = (clock{hours, minutes, seconds, 0}).total()
+	if sign == '-' {
 		m.offset = -m.offset
 	}
 	return nil
@@ -240,7 +243,8 @@ func (m *moment) decodeJoined(text string) (_ partSet, err error) {
 		if err := m.setJulianDay(s.integer()); err != nil {
 			return 0, err
 		}
-		if m.label = noLabel; !s.at(dash | plus) {
+		m.label = noLabel
+		if !s.at(dash | plus) {
 			return 0, errSyntax
 		}
 		return hasDate | hasTime | hasZone, m.decodeOffset(s[0], s[1:])
@@ -321,7 +325,8 @@ func (m *moment) decodeAbbreviation(word string, a *abbreviation) (_ partSet, er
 		m.zone, err = ParseZone(word)
 		return hasZone | hasChangingZone, err
 	}
-	if m.offset = int64(a.seconds) * Second; a.isSummer {
+	m.offset = int64(a.seconds) * Second
+	if a.isSummer {
 		return hasZone | hasSummerTime, nil
 	}
 	return hasZone, nil
@@ -346,7 +351,8 @@ func (m *moment) decodeRelative(k keyword) partSet {
 	if k.role == relativeDay {
 		return hasDate
 	}
-	if m.setTime(timeOfDay); m.timeOnly {
+	m.setTime(timeOfDay)
+	if m.timeOnly {
 		return hasTime
 	}
 	m.offset = offset

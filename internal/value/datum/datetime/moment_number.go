@@ -118,7 +118,8 @@ func (m *moment) decodeLabelled(text string) (_ partSet, err error) {
 		m.setTime(int64(fraction * float64(Day)))
 		return hasDate | hasTime, m.setJulianDay(n)
 	case label == secondLabel:
-		if m.seconds = n; s != "" {
+		m.seconds = n
+		if s != "" {
 			m.micros, err = s.micros()
 			return hasSecond | hasFraction, err
 		}

@@ -48,7 +48,8 @@ func (sum *intervalSum) read(text string) error {
 		case t.shape == wordShape && t.sign == 0 && strings.EqualFold(t.text, "ago"):
 			unit, ago = NoField, true
 		case t.shape == wordShape:
-			if unit = ParseField(t.text); t.sign != 0 || !unit.isIntervalWord() {
+			unit = ParseField(t.text)
+			if t.sign != 0 || !unit.isIntervalWord() {
 				return errSyntax
 			}
 		case t.shape == clockShape:
@@ -90,7 +91,8 @@ func (sum *intervalSum) setClock(t token) error {
 	if err != nil || c.hours > math.MaxInt64/Hour || c.total() < 0 {
 		return errIntervalField
 	}
-	if sum.micros = c.total(); t.sign == '-' {
+	sum.micros = c.total()
+	if t.sign == '-' {
 		sum.micros = -sum.micros
 	}
 	return nil
@@ -105,7 +107,8 @@ func (sum *intervalSum) addNumber(t token, unit Field) (next Field, _ unitSet, e
 	var whole int64
 	if digits := s.take(digit); digits != "" {
 		magnitude, err := strconv.ParseUint(digits, 10, 64)
-		if whole = sign * int64(magnitude); err != nil || whole != 0 && (whole < 0) != (sign < 0) {
+		whole = sign * int64(magnitude)
+		if err != nil || whole != 0 && (whole < 0) != (sign < 0) {
 			return 0, 0, errIntervalField
 		}
 	}

@@ -89,12 +89,14 @@ const maxISONumber = 1e15
 func (s *scanner) isoNumber() (whole int64, fraction float64, _ error) {
 	start := *s
 	s.accept(dash)
-	if s.take(digit); s.accept(dot) {
+	s.take(digit)
+	if s.accept(dot) {
 		s.take(digit)
 	}
 	if exponent := *s; exponent != "" && exponent[0]|0x20 == 'e' {
 		exponent = exponent[1:]
-		if exponent.accept(plus | dash); exponent.take(digit) != "" {
+		exponent.accept(plus | dash)
+		if exponent.take(digit) != "" {
 			*s = exponent
 		}
 	}

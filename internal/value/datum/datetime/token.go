@@ -108,7 +108,8 @@ func split(tokens []token, text string, maxBytes int) ([]token, error) {
 			return nil, errSyntax
 		}
 		t.text = string(start[:len(start)-len(s)])
-		if maxBytes -= len(t.text) + 1; maxBytes < 0 {
+		maxBytes -= len(t.text) + 1
+		if maxBytes < 0 {
 			return nil, errSyntax
 		}
 		tokens = append(tokens, t)
@@ -246,7 +247,8 @@ func readClock(s scanner) (c clock, err error) {
 	if !hasSeconds && s.at(dot) {
 		c = clock{minutes: c.hours, seconds: c.minutes}
 	}
-	if c.micros, err = s.micros(); err == nil && (uint64(c.minutes) > 59 || uint64(c.seconds) > 60) {
+	c.micros, err = s.micros()
+	if err == nil && (uint64(c.minutes) > 59 || uint64(c.seconds) > 60) {
 		err = errField
 	}
 	return c, err
