@@ -12,6 +12,8 @@ A cast that never fails would store impossible timestamps.
 **The rule.** A comparison marks the casts of its operands, and a marked cast gives a value between the last timestamp and infinity. The mark travels with the operand, wherever the planner puts that.
 It is not encoded: a decoded comparison marks its operands again, so stored checks have it too. The three catchers are gone, 70 lines. A timestamp that a zone moves past either end gets the same.
 
+**What failed.** `at IN (SELECT day …)` sent the cast to the shards as a key to group by, where it had no comparison and so no mark. Such an operand now stays at the gateway.
+
 **A trap.** `NULLIF` converts its arguments as a comparison does, but returns one. So the mark is set where a comparison is made, and not where its operands are converted.
 
 **The test** is `test/sql/testdata/portable/far_dates`.

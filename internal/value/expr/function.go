@@ -60,7 +60,11 @@ func (f *Func) Takes(count int) bool {
 
 // NeedsSession reports whether e, even once it is folded, calls a function that only the gateway has.
 // So does a cast of a row's text to a time: if that is "now", it takes the time of the transaction.
+// An operand that has been taken out of its comparison stays there too, as it would lose its mark (compared.go).
 func (e *Expr) NeedsSession() bool {
+	if e != nil && e.compared && len(e.Columns()) > 0 {
+		return true
+	}
 	return e.Contains(func(part *Expr) bool {
 		if part.Op == Cast && part.Args[0].Type.IsString() && datum.IsRelative(part.Type, "now") {
 			return len(part.Columns()) > 0
