@@ -39,5 +39,5 @@ Reading the whole table at once took 1.4 MB inside `date_part`, which the test o
 ## Left as it is
 
 - `to_regproc`, `to_regclass` and `current_setting(name, true)` give NULL for what we lack, since tools probe with them. `to_regtype` of a table gives 0A000, because NULL would say that the user's own type does not exist.
-- A `record` variable does not know where its row came from. It counts as a system relation's if that has all of its fields, which errs toward 0A000.
+- A `record` variable does not know where its row came from. It counts as a system relation's if that has most of its fields, and at least three. To ask for all failed, since our `pg_stat_activity` has columns of its own.
 - An unknown collation, language, access method or extension gets 0A000, misspelt or not. What PostgreSQL has of those depends on its machine.

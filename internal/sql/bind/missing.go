@@ -91,11 +91,11 @@ func (b *Binder) MissingColumn(name string, undefined *pgerr.Error) *pgerr.Error
 }
 
 // missingField is MissingColumn for a record, which another statement may have filled. A record does not know
-// where its row has come from, so it counts as a system relation's if that has all of its several fields.
+// where its row has come from, so it counts as a system relation's if that has several of its fields, and most.
 func missingField(fields []Column, name string, undefined error) error {
 	for _, r := range pgnames.Relation.All() {
-		isForeign := func(field Column) bool { return !slices.Contains(r.Words, field.Name) }
-		if len(fields) > 1 && slices.Contains(r.Words, name) && !slices.ContainsFunc(fields, isForeign) {
+		shared := slices.DeleteFunc(slices.Clone(fields), func(field Column) bool { return !slices.Contains(r.Words, field.Name) })
+		if len(shared) > max(len(fields)/2, 2) && slices.Contains(r.Words, name) {
 			return pgerr.Unsupported("the column %s of %s", name, r.Name)
 		}
 	}
