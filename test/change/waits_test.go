@@ -52,11 +52,12 @@ func TestDDLThatWaitsForAJobObeysLockTimeout(t *testing.T) {
 // A statement that is a job from its start waits in the queue of jobs, and not at its gateway.
 func TestAQueuedJobObeysLockTimeout(t *testing.T) {
 	f := startAlone(t)
+	clock := newNodeClock(f)
 	held := f.hold("change.committed")
 	altered := f.owner.Connect().Go("BEGIN; INSERT INTO t VALUES (2, 2); ALTER TABLE t ADD b int; COMMIT")
 	held.AwaitHeld()
-	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'")
-	f.admin.Fails(pgerr.LockNotAvailable, "CREATE INDEX ON t (id)")
+	f.admin.Do("SET lock_timeout = 100")
+	clock.failsWithin(time.Second, pgerr.LockNotAvailable, f.admin.Go("CREATE INDEX ON t (id)"))
 	held.Release()
 	f.must(<-altered)
 }
@@ -149,11 +150,11 @@ func TestKnownBugAVolatileDefaultWaitsForALockedRow(t *testing.T) {
 
 func TestADeadlockThroughWaitJobIsFound(t *testing.T) {
 	f := startAlone(t)
+	clock := newNodeClock(f)
 	holder := f.owner.Connect()
 	holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
 	id := f.detach(f.owner, "ALTER TABLE t ADD r float DEFAULT random()")
-	holder.Do("SET statement_timeout = '1min'")
-	holder.Fails(pgerr.DeadlockDetected, "SELECT ledgerline.wait_job($1)", id)
+	clock.failsWithin(4*time.Second, pgerr.DeadlockDetected, holder.Go("SELECT ledgerline.wait_job($1)", id))
 	holder.Do("ROLLBACK")
 	f.awaitEnd(id, "done")
 }
