@@ -79,6 +79,7 @@ func (b *bench) phase(ctx context.Context, name string, connections int, rate fl
 
 // disruptionMetrics count the events that overload should not cause.
 var disruptionMetrics = []string{
+	"ledgerline_replica_elections_total",
 	"ledgerline_replica_leadership_changes_total",
 	"ledgerline_replica_snapshots_installed_total",
 	"ledgerline_lease_failed_renewals_total",

@@ -49,15 +49,16 @@ type Group struct {
 	awaited    atomic.Int32 // see ApplyEagerly
 	served     atomic.Int64 // requests since the load was last measured
 
-	mu      sync.Mutex // guards the fields below
-	phase   phase
-	counted bool          // in hostedReplicas
-	node    *raft.RawNode // nil unless running
-	input   raftInput
-	role    raft.StateType
-	log     *raftlog.Group
-	state   raftlog.State // as in the log, except that Commit may be newer
-	applied appliedState
+	mu        sync.Mutex // guards the fields below
+	phase     phase
+	counted   bool          // in hostedReplicas
+	node      *raft.RawNode // nil unless running
+	input     raftInput
+	role      raft.StateType
+	hadLeader bool // it has known a leader since it was started
+	log       *raftlog.Group
+	state     raftlog.State // as in the log, except that Commit may be newer
+	applied   appliedState
 	// The last so many of the applied entries are in no checkpoint, since that tick.
 	unrecorded      uint64
 	unrecordedSince int64
@@ -345,7 +346,10 @@ func (g *Group) noteRole(s *raft.SoftState) {
 		g.urgentThrough = 0
 		signal(g.wake)
 	}
-	g.role = s.RaftState
+	if g.hadLeader && s.RaftState == raft.StatePreCandidate && g.role != s.RaftState {
+		elections.Inc() // a transfer has no pre-vote
+	}
+	g.role, g.hadLeader = s.RaftState, g.hadLeader || s.Lead != 0
 	g.unquiesce()
 	g.election.noteChange()
 }

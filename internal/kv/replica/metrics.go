@@ -16,6 +16,10 @@ var (
 		Name: "ledgerline_replica_leadership_changes_total",
 		Help: "Times that a replica on this node gained or lost leadership.",
 	})
+	elections = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_replica_elections_total",
+		Help: "Times that a replica on this node lost touch with its leader and called an election. Transfers do not count.",
+	})
 	leaders = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_replica_leaders",
 		Help: "Shards that this node leads, as of its last load measurement.",

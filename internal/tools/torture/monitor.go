@@ -20,6 +20,7 @@ const (
 	// scrapeTimeout bounds the readings that the run's result depends on.
 	scrapeTimeout  = 10 * time.Second
 	failedRenewals = "ledgerline_lease_failed_renewals_total"
+	elections      = "ledgerline_replica_elections_total"
 	// BulkFiles is the metric that counts the SSTs that a node has written directly from large commits.
 	BulkFiles = "ledgerline_shard_bulk_files_total"
 )
@@ -111,6 +112,7 @@ func (m *monitor) poll(ctx context.Context, timeout time.Duration) {
 				return
 			}
 			m.note(counter{i, failedRenewals}, metrics[failedRenewals])
+			m.note(counter{i, elections}, metrics[elections])
 			m.note(counter{i, BulkFiles}, metrics[BulkFiles])
 			for metric, race := range raceMetrics {
 				m.note(counter{i, race}, metrics[metric])

@@ -354,6 +354,10 @@ func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *cli
 	if r.monitor.total(failedRenewals) == 0 {
 		r.recorder.History().FaultFreeUntil = r.recorder.Now()
 	}
+	// Only a simulated machine is never too busy to answer its peers.
+	if held := r.monitor.total(elections); held > 0 && r.Simulation != nil {
+		r.recorder.Incident("election", "replicas called %d elections before the first fault", held)
+	}
 	return true
 }
 

@@ -62,6 +62,8 @@
 // receipt for it may take two more fsyncs. A fifth of the seeds begin with such a time, and hold the jobs at each
 // step. One in forty ends with torture's experiments, whose inserts have the same bound.
 //
+// The check "election": from the cluster's start to the end of that time, no replica of a shard gives up on its leader.
+//
 // The check "failover": in a fifth of the seeds, one node that has a role is killed, paused or cut off, while
 // nothing else is wrong. Every other node keeps writing to all shards, and none may go without an acknowledged
 // write for longer than 2 s.

@@ -157,6 +157,6 @@ func (p *Phase) printMachines(w io.Writer) {
 
 // warningCounters are counters that do not rise in a healthy cluster.
 var warningCounters = map[string]bool{
-	"admission_refusals_total": true, "lease_failed_renewals_total": true,
+	"admission_refusals_total": true, "lease_failed_renewals_total": true, "replica_elections_total": true,
 	"replica_leadership_changes_total": true, "replica_snapshots_installed_total": true, "txn_recoveries_total": true,
 }
