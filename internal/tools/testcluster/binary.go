@@ -25,9 +25,22 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// buildOnce builds to a path that is the same for every test process of a
-// checkout. The go command then links only when the sources have changed.
+// BinaryVariable names the result of a call of Build, which the tests then use as it is.
+const BinaryVariable = "LEDGERLINE_TEST_BINARY"
+
 var buildOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(BinaryVariable); path != "" {
+		return path, nil
+	}
+	if underRaceDetector() {
+		return Build("-race")
+	}
+	return Build()
+})
+
+// Build builds a ledgerline with fault points and with these flags of "go build". Its path is the same
+// for every test process of a checkout, so the go command links only when the sources have changed.
+func Build(flags ...string) (string, error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
@@ -35,10 +48,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err := dependOnSources(root); err != nil {
 		return "", err
 	}
-	args := []string{"build", "-tags=faults,invariants", "-buildvcs=false"}
-	if underRaceDetector() {
-		args = append(args, "-race")
-	}
+	args := append([]string{"build", "-tags=faults,invariants", "-buildvcs=false"}, flags...)
 	name := fmt.Sprintf("ledgerline-%.6x", sha256.Sum256(fmt.Append(nil, root, args)))
 
 	lock, err := turn.Lock(name + ".lock")
@@ -53,7 +63,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("building ledgerline: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 func moduleRoot() (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -117,6 +118,9 @@ var plantedPanic = regexp.MustCompile(`(?m)^.* panicked panic="the switch \S+ is
 
 func (c *Cluster) finish(t testing.TB) {
 	for _, n := range c.Nodes {
+		if os.Getenv("GOCOVERDIR") != "" {
+			n.Stop() // A node that is killed writes no counters.
+		}
 		n.Kill()
 	}
 	c.supervisor.Close()

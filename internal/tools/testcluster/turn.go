@@ -1,9 +1,11 @@
 package testcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +22,9 @@ var queue sync.Mutex
 // holders has the names of the tests that hold a turn.
 var holders sync.Map
 
+// CoresVariable names how many cores each turn of this process has been measured to keep busy.
+const CoresVariable = "LEDGERLINE_TURN_CORES"
+
 // AwaitTurn waits until the machine has room for that many nodes, and holds it until
 // the test ends. Start calls it; so should a test that starts nodes in some other way.
 //
@@ -33,7 +38,10 @@ func AwaitTurn(t testing.TB, nodes int) {
 	began := time.Now()
 	queue.Lock()
 	defer queue.Unlock()
-	held, err := turn.Await(turn.Work{Nodes: nodes, Race: underRaceDetector()})
+	cores, err := strconv.ParseFloat(cmp.Or(os.Getenv(CoresVariable), "0"), 64)
+	check(t, err)
+	t.Attr(tier.QueuedAttribute, strconv.Itoa(nodes))
+	held, err := turn.Await(turn.Work{Nodes: nodes, Race: underRaceDetector(), Cores: cores})
 	check(t, err)
 	t.Cleanup(held.End)
 	holders.Store(t.Name(), true)
@@ -52,13 +60,13 @@ func hasTurn(name string) bool {
 	return false
 }
 
-// timeoutVariable names a limit on how long a test may hold its turn. It takes the place of the
+// TimeoutVariable names a limit on how long a test may hold its turn. It takes the place of the
 // timeout of "go test", which also counts the time that a package waits for turns.
-const timeoutVariable = "LEDGERLINE_TURN_TIMEOUT"
+const TimeoutVariable = "LEDGERLINE_TURN_TIMEOUT"
 
 // limitTurn ends the process, as "go test" would, if the test outlasts that limit.
 func limitTurn(t testing.TB) {
-	value := os.Getenv(timeoutVariable)
+	value := os.Getenv(TimeoutVariable)
 	if value == "" {
 		return
 	}

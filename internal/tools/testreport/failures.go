@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	messageStart = regexp.MustCompile(`^( +\w+\.go:\d+: |panic: |fatal error: |WARNING: DATA RACE|\*\*\* Test killed|FAIL\t)`)
+	messageStart = regexp.MustCompile(`^( +\w+\.go:\d+: |panic: |fatal error: |WARNING: DATA RACE|\*\*\* Test killed|FAIL\t|testrun: )`)
 	nodeLog      = regexp.MustCompile(`: the end of .*log:$`)
 )
 

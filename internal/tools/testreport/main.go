@@ -1,5 +1,6 @@
 // Testreport turns the output of "go test -json", on its standard input, into a report for CI: the
-// output of whatever failed, a line for each package, what was skipped, long waits, and the slowest tests.
+// output of whatever failed, a line for each package, what was skipped, long waits, the slowest tests, and
+// the CPU time of each test or package that has reported one.
 // On its standard error it repeats the failures in short.
 //
 // It fails if a test did. With the long tier on (see package tier) it also fails if a long test was left out.
@@ -41,7 +42,8 @@ type test struct {
 	output    strings.Builder
 	began     time.Time // when it last had to wait for no other test
 	took      time.Duration
-	result    string // pass, fail or skip, once it has ended
+	cpu       float64 // in seconds
+	result    string  // pass, fail or skip, once it has ended
 	isParent  bool
 }
 
@@ -65,6 +67,7 @@ func report(in io.Reader, out, failures io.Writer, long bool) (passed bool) {
 			fmt.Fprintf(out, "%s", line) // from the go command itself
 		}
 		if err != nil {
+			r.printCPUTimes()
 			r.summarize()
 			r.printFailures(failures)
 			return !r.failed && err == io.EOF
@@ -99,7 +102,7 @@ func (r *reporter) add(e event) {
 			fmt.Fprintf(r.out, "%s %s waited %s\n", t.pkg, t.name, e.Value)
 		}
 	case "output":
-		if !strings.HasPrefix(e.Output, "=== ") {
+		if _, err := fmt.Sscanf(e.Output, tier.CPUTimeFormat, &t.cpu); err != nil && !strings.HasPrefix(e.Output, "=== ") {
 			t.output.WriteString(e.Output)
 		}
 		if r.long && strings.Contains(e.Output, tier.Skipped) {
@@ -125,6 +128,15 @@ func (r *reporter) printPackage(p *test) {
 	for line := range strings.Lines(p.output.String()) {
 		if p.result == "fail" || strings.HasPrefix(line, "ok ") {
 			fmt.Fprint(r.out, line)
+		}
+	}
+}
+
+func (r *reporter) printCPUTimes() {
+	byCPU := slices.SortedStableFunc(slices.Values(r.tests), func(a, b *test) int { return cmp.Compare(a.cpu, b.cpu) })
+	for _, t := range byCPU {
+		if t.cpu > 0 {
+			fmt.Fprintf(r.out, "%7.1f CPU-s in %5.1f s  %s %s\n", t.cpu, t.took.Seconds(), t.pkg, t.name)
 		}
 	}
 }

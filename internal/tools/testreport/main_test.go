@@ -44,6 +44,10 @@ func TestReport(t *testing.T) {
 			name: "a long wait", end: ok, passes: true, want: "p TestA waited 99 s\n",
 			events: []event{{Action: "attr", Package: "p", Test: "TestA", Key: tier.LongWaitAttribute, Value: "99 s"}},
 		},
+		{
+			name: "a test's CPU time", end: ok, passes: true, want: " 3.5 CPU-s in   2.0 s  p TestA\n",
+			events: []event{at(0, "run", "TestA", ""), at(2, "pass", "TestA", ""), at(2, "output", "TestA", "CPU time: 3.500000 s\n")},
+		},
 		{name: "a test that never ends", events: []event{at(0, "output", "TestA", "panic: timed out\n")}, end: failed, want: "panic: timed out\n"},
 		{name: "a build fails", events: []event{{Action: "build-output", Output: "undefined: x\n"}}, end: failed, want: "undefined: x\n"},
 		{name: "the quick tier skips a long test", events: skip, end: ok, passes: true, want: "1 skipped"},

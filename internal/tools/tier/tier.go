@@ -27,6 +27,12 @@ const Skipped = "set " + Variable + "=1 to run the long tests"
 // turn is over. Its time, for the choice of a tier, counts from then.
 const TurnAttribute = "waited"
 
+// QueuedAttribute is the attribute by which a test reports that it has begun to wait for a turn.
+const QueuedAttribute = "queued"
+
+// CPUTimeFormat is the line of output that says how much CPU time a test or a package took, with its child processes.
+const CPUTimeFormat = "CPU time: %f s\n"
+
 // LongWaitAttribute is the attribute of a test in which a wait has used much of its time limit.
 const LongWaitAttribute = "long-wait"
 

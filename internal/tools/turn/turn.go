@@ -1,14 +1,15 @@
 // Package turn shares the machine among all of a user's test processes, so that
 // no node under test loses its lease only because other tests have all the cores.
 //
-// A turn has a slot for each node. Slots bound what may become busy at once. Since most
-// nodes under test are idle and a few are not, a turn also begins only while cores are free.
+// A turn has a slot for each node, or more if it has been measured to need them. Slots bound what may become busy
+// at once. Since most nodes under test are idle and a few are not, a turn also begins only while cores are free.
 // A slot is a file lock, which is released even if its process is killed.
 package turn
 
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,7 +20,7 @@ import (
 const (
 	slotsPerCore = 4 // three nodes mostly wait, for leases and elections, and keep two thirds of a core busy
 	raceWeight   = 3 // the race detector costs five times the CPU, but does not shorten the waits
-	minNodes     = 3 // a smaller cluster waits less, and so is no cheaper
+	minNodes     = 3 // a smaller cluster waits less, and so is no cheaper, unless it has been measured to be
 	minTurns     = 3 // that even the smallest machine runs side by side
 	pollInterval = 20 * time.Millisecond
 )
@@ -27,7 +28,8 @@ const (
 // Work is what a turn is for.
 type Work struct {
 	Nodes int
-	Race  bool // it runs under the race detector
+	Race  bool    // it runs under the race detector
+	Cores float64 // how many it keeps busy, if that has been measured
 }
 
 // A Turn is a part of the machine.
@@ -74,6 +76,11 @@ func (b budget) try(work Work) (*Turn, error) {
 	fewest := minTurns * minNodes * weight
 	all := max(fewest, slotsPerCore*b.cores)
 	needed := min(all, max(minNodes, work.Nodes)*weight)
+	if work.Cores > 0 {
+		// While the line waits for a larger part of the machine, too much of the rest would be idle.
+		measured := min(all/4, int(math.Ceil(work.Cores*slotsPerCore)))
+		needed = min(all, max(1, work.Nodes*weight, measured))
+	}
 	// These are handed out however busy the machine is. Otherwise another program could stop the tests.
 	assured := max(fewest, needed, all/4)
 

@@ -1,5 +1,6 @@
 // Inturn runs a command once the machine has room for it. It gives a turn (see package turn) to
 // what takes none by itself: a seed of the simulation or, under "go test -exec", a package of unit tests.
+// After a package of tests it prints the CPU time.
 package main
 
 import (
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 
+	"ledgerline/internal/tools/tier"
 	"ledgerline/internal/tools/turn"
 )
 
@@ -55,5 +57,9 @@ func run(command *exec.Cmd) error {
 		return err
 	}
 	go func() { _ = command.Process.Signal(<-signals) }()
-	return command.Wait()
+	err = command.Wait()
+	if process := command.ProcessState; process != nil && strings.HasSuffix(info.Path, ".test") {
+		fmt.Printf(tier.CPUTimeFormat, (process.UserTime() + process.SystemTime()).Seconds())
+	}
+	return err
 }
