@@ -88,7 +88,8 @@ func listedTests() (map[string]bool, error) {
 // entries returns the lines of a list that are neither empty nor comments.
 func entries(list string) (lines []string) {
 	for line := range strings.Lines(list) {
-		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+		line = strings.TrimSpace(line)
+		if line != "" && line[0] != '#' {
 			lines = append(lines, line)
 		}
 	}

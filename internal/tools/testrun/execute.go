@@ -87,7 +87,8 @@ func (w *watcher) watch(command *exec.Cmd) error {
 		err = nil
 	}
 	_ = stdout.Close()
-	if err = errors.Join(err, command.Wait()); err == nil && (w.ended.IsZero() || !w.saidPass) {
+	err = errors.Join(err, command.Wait())
+	if err == nil && (w.ended.IsZero() || !w.saidPass) {
 		return errors.New("the test has not run to its end")
 	}
 	return err

@@ -99,7 +99,8 @@ func (r *recorder) records() map[testName]testRecord {
 			reached[block] = true
 		}
 		for n, blocks := range r.blocks {
-			if r.blocks[n] = slices.DeleteFunc(blocks, func(b int32) bool { return reached[b] }); len(r.blocks[n]) == 0 {
+			r.blocks[n] = slices.DeleteFunc(blocks, func(b int32) bool { return reached[b] })
+			if len(r.blocks[n]) == 0 {
 				delete(r.blocks, n)
 			}
 		}

@@ -99,7 +99,8 @@ func schedule(runs []run, execute func(r run, queued func(bool))) {
 			}).Stop()
 			execute(r, func(queued bool) {
 				update(func() {
-					if waiting[id] = true; !queued {
+					waiting[id] = true
+					if !queued {
 						delete(waiting, id)
 					}
 				})
