@@ -58,7 +58,7 @@ func run(command *exec.Cmd) error {
 	}
 	go func() { _ = command.Process.Signal(<-signals) }()
 	err = command.Wait()
-	if process := command.ProcessState; process != nil && strings.HasSuffix(info.Path, ".test") {
+	if process := command.ProcessState; process != nil && strings.HasSuffix(command.Path, ".test") {
 		fmt.Printf(tier.CPUTimeFormat, (process.UserTime() + process.SystemTime()).Seconds())
 	}
 	return err
