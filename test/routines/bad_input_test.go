@@ -59,7 +59,7 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	for _, statement := range []string{
 		"GRANT SELECT ON own TO pg_monitor", "GRANT EXECUTE ON FUNCTION gcd(int, int) TO PUBLIC", "DELETE FROM pg_description",
 		"SET default_text_search_config = german", "PERFORM has_column_privilege('pg_stat_activity', 'backend_xid', 'select')",
-		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger_column(a, b, c)",
+		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION unique_key_recheck()",
 	} {
 		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
 	}
