@@ -81,7 +81,8 @@ func indexKey(binder *bind.Binder, method string, element *pg.IndexElem, scope b
 func tokensNamed(binder *bind.Binder, name string, t datum.Type) (inverted.Class, error) {
 	class, err := inverted.Named(name, t)
 	if err == nil && binder.Lacks(class.Extension()) && name == "" && t.IsString() {
-		return inverted.None, inverted.Undefined(name, t).WithHint("For LIKE and similarity, add gin_trgm_ops. For equality, create the extension btree_gin.")
+		return inverted.None, inverted.Undefined(name, t).
+			WithHint("For LIKE and similarity, add gin_trgm_ops. For words, index to_tsvector. For equality beside another key, create the extension btree_gin.")
 	} else if err == nil && binder.Lacks(class.Extension()) {
 		return inverted.None, bind.InExtension(inverted.Undefined(name, t), class.Extension())
 	}
