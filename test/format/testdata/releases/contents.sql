@@ -30,6 +30,7 @@ INSERT INTO codes VALUES (1, 'éé1'), (2, 'a1'), (3, 'b2')
 /* since 6 */ ALTER TABLE codes ADD CONSTRAINT short CHECK (code !~ '^\w{3}$') NOT VALID
 /* before 6 */ CREATE UNIQUE INDEX by_number ON codes (regexp_replace(code, '[[:alpha:]]', '', 'g'))
 /* since 6 */ CREATE SCHEMA shop
+/* since 6 */ CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE EXTENSION IF NOT EXISTS "uuid-ossp"
 /* since 6 */ CREATE TABLE shop.items (id serial PRIMARY KEY, title text, words text[], key uuid DEFAULT uuid_generate_v4())
 /* since 6 */ CREATE TABLE shop.audit (title text)
 /* since 6 */ CREATE FUNCTION shop.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO shop.audit VALUES (NEW.title); RETURN NEW; END'
