@@ -114,8 +114,8 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	for i := range gateways {
 		c.gateways = append(c.gateways, c.nodes[i*len(c.nodes)/gateways])
 	}
-	if c.Inverted {
-		if _, err := first.queryWithRetry(ctx, invertedExtensions); err != nil {
+	for i := 0; c.Inverted && i < len(invertedExtensions); i++ {
+		if _, err := first.queryWithRetry(ctx, "CREATE EXTENSION IF NOT EXISTS "+invertedExtensions[i]); err != nil {
 			return nil, err
 		}
 	}

@@ -5,7 +5,7 @@ package client
 // InvertedAudit is the coverage event of Inverted: an audit compared a search of such an index with a scan of the table.
 const InvertedAudit = "inverted-audit"
 
-const invertedExtensions = "CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE EXTENSION IF NOT EXISTS btree_gin"
+var invertedExtensions = []string{"pg_trgm", "btree_gin"}
 
 // These read the end of a row's log, which every write moves on. So it adds some entries, keeps some, and removes others.
 const (
