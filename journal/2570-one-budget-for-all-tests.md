@@ -1,6 +1,6 @@
 # One budget for all tests
 
-Status: current.
+Status: current, but for its last paragraph: see [4050](4050-the-race-detector-takes-a-third.md).
 Subject: Fault tests and the checker.
 
 **The problem.** CI failed on a different test each time. A sample during one run showed about 200 runnable threads on 32 cores, half of whose time the host was taking.
