@@ -64,7 +64,7 @@ Only the two fixed lists ran, cheapest test first, with no changed or drawn test
 | `pgwire.control.interrupt` | 30 | 15 | 1 |
 | `admission.controller.occupants` | 14 | 9 | 1 |
 
-The lists found all ten, so we did not run the whole suite. **The last two were each found by one test, and both of those are in `race.txt`.** Coverage alone would have missed them in this run.
+The lists found all ten, so we did not run the whole suite. **The last two were each found by one test.** For `occupants` that was `TestTheRace`, which only `race.txt` names, so coverage alone would have missed that race in this run.
 So `.ci/run full` still comes before a release, and a soak is still worth its time.
 
 ## Fresh seeds follow from the sources
