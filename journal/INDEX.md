@@ -529,7 +529,7 @@ This page is generated. [README.md](README.md) says how.
 | [2536](2536-expected-failures-that-must-show.md) | An expected failure that depended on etcd keeping its leader | current |
 | [2537](2537-a-prepare-whose-result-is-unknown.md) | Unit tests took a slow prepare for a failed one | current |
 | [2538](2538-the-other-tests-that-failed-by-chance.md) | The other tests that had failed by chance | current |
-| [2570](2570-one-budget-for-all-tests.md) | One budget for all tests | current |
+| [2570](2570-one-budget-for-all-tests.md) | One budget for all tests | current, but for its last paragraph: see [4050](4050-the-race-detector-takes-a-third.md) |
 | [2581](2581-a-skip-of-time-ended-a-lease.md) | The checker overlooked a lease that a skip of time had ended | current |
 | [2582](2582-verdicts-on-changed-tests.md) | Verdicts on the tests that changed with these fixes | current |
 | [2813](2813-a-short-run-without-hooks-reached-no-race.md) | A short run without hooks reached no rare race | current |
@@ -539,6 +539,8 @@ This page is generated. [README.md](README.md) says how.
 | [3500](3500-a-test-queued-for-a-second-turn.md) | A test queued for a second turn | current |
 | [3507](3507-verdicts-on-the-last-changed-tests.md) | Verdicts on the last changed tests | current |
 | [3570](3570-a-check-of-tests-that-could-fail-by-chance.md) | A check of the latest tests, and three that could fail by chance | current |
+| [4050](4050-the-race-detector-takes-a-third.md) | The race detector takes a third of the cluster tests | current |
+| [4051](4051-a-clock-for-limits-and-a-count-of-elections.md) | A clock for a test's limits, and a count of elections | current |
 
 ## Benchmarks and runs on separate machines
 
