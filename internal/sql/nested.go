@@ -56,7 +56,7 @@ func (s routineHost) Type(text string) (plpgsql.Type, error) {
 		return plpgsql.Type{Scalar: schema.ValueType(t)}, err
 	}
 	fields, err := s.rowFields(schema, t.Row)
-	return plpgsql.Type{IsRow: true, Fields: fields, Of: uint32(t.Row)}, err
+	return plpgsql.Type{IsRow: true, Fields: fields}, err
 }
 
 func (s routineHost) Try(part func() error) (*pgerr.Error, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
@@ -183,12 +184,11 @@ func (f *firing) finish() (err error) {
 
 // rowArguments returns NEW and OLD.
 func rowArguments(c table.Change) []plpgsql.Argument {
-	t, rows := plpgsql.Type{IsRow: true, Fields: make([]expr.Field, 0, len(c.Table.Columns))}, [2][]datum.Datum{}
+	t, rows := plpgsql.Type{IsRow: true, Fields: bind.FieldsOfTable(c.Table)}, [2][]datum.Datum{}
 	for slot, column := range c.Table.Columns {
 		if column.Hidden {
 			continue
 		}
-		t.Fields = append(t.Fields, expr.Field{Name: column.Name, Type: column.Type, Collation: column.Collation})
 		for i, whole := range [2][]datum.Datum{c.New, c.Old} {
 			if whole != nil {
 				rows[i] = append(rows[i], whole[slot])

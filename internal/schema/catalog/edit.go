@@ -12,12 +12,13 @@ import (
 // An Edit gathers the changes that make the next version. Its methods copy the
 // definitions that they are given, and expect names to be free and ids to exist.
 type Edit struct {
-	next    *Schema
-	changed []TableID
-	drops   []Name   // the names whose record of a drop has changed
-	roles   []string // the names of those that have changed
-	head    bool     // the reservations have changed
-	setval  *Setval
+	previous *Schema
+	next     *Schema
+	changed  []TableID
+	drops    []Name   // the names whose record of a drop has changed
+	roles    []string // the names of those that have changed
+	head     bool     // the reservations have changed
+	setval   *Setval
 
 	// These are set in the edit of a private schema.
 	ids     func() (uint32, error)
@@ -25,13 +26,19 @@ type Edit struct {
 }
 
 // Edit begins the version after s.
-func (s *Schema) Edit() *Edit { return &Edit{next: s.successor()} }
+func (s *Schema) Edit() *Edit { return &Edit{previous: s, next: s.successor()} }
 
 // Schema returns the version being made. It changes with each further call on e.
 func (e *Edit) Schema() *Schema { return e.next }
 
+// Previous returns the schema that the edit began with.
+func (e *Edit) Previous() *Schema { return e.previous }
+
 // Changed reports whether the edit has done anything.
 func (e *Edit) Changed() bool { return len(e.changed) > 0 || len(e.roles) > 0 || e.head }
+
+// Touched returns the ids of the objects that the edit has added, changed, removed or touched.
+func (e *Edit) Touched() []TableID { return slices.Clone(e.changed) }
 
 // AddTable adds a table that has been through Complete. It has no rows, so its indexes
 // are readable at once, and older snapshots find it empty. Snapshots from before the last

@@ -139,7 +139,7 @@ func (s *Schema) private() *Schema {
 
 // EditPrivately begins a DDL statement. The edit's Schema is a private one.
 func (s *Schema) EditPrivately(ids func() (uint32, error)) *Edit {
-	return &Edit{next: s.private(), ids: ids}
+	return &Edit{previous: s, next: s.private(), ids: ids}
 }
 
 // Require touches a table, and records what the commit must do for it.

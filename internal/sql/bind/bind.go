@@ -75,8 +75,10 @@ type Binder struct {
 	OnRoutine func(*pg.FuncCall, *catalog.Table)
 	// OnConversion, unless it is nil, is told of each argument of a routine that lacks its parameter's type.
 	OnConversion func(arg *pg.Node, to datum.Type)
-	// OnForeignRow, unless it is nil, is told of a table for whose row a call passes a list of values, or another relation's row.
-	OnForeignRow func(catalog.TableID)
+	// Meaning, unless it is nil, is told of all that the text's names, labels and rows stand for.
+	Meaning *Meaning
+	// LoadsDump says that the text may be one that was stored before: see takesAnyRow.
+	LoadsDump bool
 	// OnTrigramOperator, unless it is nil, is told of each use of an operator of pg_trgm.
 	OnTrigramOperator func(*pg.A_Expr)
 	// HasStar is set once a * or a whole row has been bound.
@@ -109,10 +111,11 @@ type Binder struct {
 	UsedLabels Labels
 
 	depth, repeatedNodes int
-	collated             map[*expr.Expr]string   // the values in a query that have a COLLATE
-	records              map[*expr.Expr][]Column // see FieldsOf
-	readers              map[string]recordReader // the last of each name
-	inlining             []uint32                // the routines whose bodies are being bound
+	collated             map[*expr.Expr]string     // the values in a query that have a COLLATE
+	records              map[*expr.Expr][]Column   // see FieldsOf
+	spelled              map[*expr.Expr]spelledRow // the records that convert to a table's row
+	readers              map[string][]recordReader // by name
+	inlining             []uint32                  // the routines whose bodies are being bound
 }
 
 // A Clause is a place where an expression stands.
@@ -411,6 +414,9 @@ func (b *Binder) repeat(subtrees []*expr.Expr) error {
 func (b *Binder) literal(t datum.Type, text string) (*expr.Expr, error) {
 	b.UsedLabels = b.UsedLabels.with(t)
 	d, err := datum.ParseText(b.Labels.of(t), text, b.Zone)
+	if t.Enum != nil {
+		b.Meaning.Add(Referent{Object: catalog.TableID(t.Enum.ID), Name: d.Text()})
+	}
 	if err == nil {
 		err = b.Meter.Step(d.Work())
 	}

@@ -55,7 +55,9 @@ func categoryOf(t datum.Type) (c category, preferred bool) {
 	return otherCategory, false
 }
 
-func implicit(from, to datum.Type) bool { return expr.CoercionOf(from, to) == expr.Implicit }
+func implicit(from, to datum.Type) bool {
+	return expr.CoercionOf(from, to) == expr.Implicit || from == anonymousRow && to.Is(datum.Record)
+}
 
 // refresh gives a parameter the type that was inferred for it since it was met.
 func (b *Binder) refresh(e *expr.Expr) *expr.Expr {
@@ -212,5 +214,5 @@ func (b *Binder) Unify(list []*expr.Expr, construct string) (datum.Type, error) 
 		return common, pgerr.New(pgerr.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, conflicting)
 	}
 	result, err := likeOneOf(common, list)
-	return result, cmp.Or(err, b.coerceAll(list, common, expr.Implicit))
+	return result, cmp.Or(err, b.CheckSameRows(construct, list...), b.coerceAll(list, common, expr.Implicit))
 }

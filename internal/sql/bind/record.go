@@ -8,13 +8,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
 // A record is a row that a function returns, or that a routine takes or has in a variable. Its value is text, in
-// the format of expr.FormatRecord. The binder knows its fields.
+// the format of expr.FormatRecord. The binder knows its fields, and by them its type: see row_type.go.
 //
 // That text neither sorts nor compares as the row does. So a record may be passed on, printed or taken apart, and any other use is refused.
 
@@ -49,6 +48,7 @@ func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	if position < 0 {
 		return nil, pgerr.New(pgerr.UndefinedColumn, "could not identify column %q in record data type", name)
 	}
+	b.Meaning.addField(fields[position].Origin, fields[position].Type)
 	e, err := b.overRecord(record, "field_"+name, func(fields []Column) (*expr.Expr, error) { return fields[position].Expr(), nil })
 	if err != nil {
 		return nil, err
@@ -71,8 +71,13 @@ func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []
 		return nil, err
 	}
 	width := len(fields)
-	if last := b.readers[name]; last.width == width && last.value.Equal(value) {
-		return expr.NewCall(last.f, record), nil
+	if err := b.Meter.Step(len(b.readers[name]) * CompareWork); err != nil {
+		return nil, err
+	}
+	for _, reader := range b.readers[name] {
+		if reader.width == width && reader.value.Equal(value) {
+			return expr.NewCall(reader.f, record), nil
+		}
 	}
 	f := &expr.Func{Name: name, Args: []datum.Type{textType}, Result: value.Type, Volatility: expr.Stable}
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
@@ -86,9 +91,9 @@ func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []
 		return value.Eval(env, row)
 	}
 	if b.readers == nil {
-		b.readers = map[string]recordReader{}
+		b.readers = map[string][]recordReader{}
 	}
-	b.readers[name] = recordReader{f, width, value}
+	b.readers[name] = append(b.readers[name], recordReader{f, width, value})
 	return expr.NewCall(f, record), nil
 }
 
@@ -97,32 +102,6 @@ type recordReader struct {
 	f     *expr.Func
 	width int
 	value *expr.Expr
-}
-
-// castToRow binds a cast to a composite type, or to the rows of a table.
-func (s clauseBinder) castToRow(n *pg.Node, t *catalog.Table) (*expr.Expr, error) {
-	fields, _ := RowFields(s.Routines.Schema, t.ID)
-	e, err := s.recordOr(n)
-	if err != nil {
-		return nil, err
-	}
-	columns := ColumnsOf(fields)
-	if given := s.FieldsOf(e); given != nil && len(given) != len(fields) || !e.Type.IsString() && !e.Type.Is(datum.Unknown) {
-		return nil, pgerr.New(pgerr.CannotCoerce, "cannot cast this value to %s", t.Name)
-	}
-	if e.Func == makeRecord {
-		for i := 0; i < len(fields) && err == nil; i++ {
-			columns[i].Merged, err = s.coerce(e.Args[i], fields[i].Type, expr.Explicit)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return s.record(columns, nil), nil
-	}
-	if e, err = s.coerce(e, textType, expr.Implicit); err == nil {
-		e, err = s.overRecord(s.noteRecord(&expr.Expr{Op: expr.Cast, Type: textType, Args: []*expr.Expr{e}}, columns), "row", func(fields []Column) (*expr.Expr, error) { return s.record(fields, nil), nil })
-	}
-	return s.noteRecord(e, columns), err
 }
 
 // spreadRecord returns the fields of (record).*, as PostgreSQL does: each computes the record anew. For any other node it returns nil.
@@ -218,42 +197,44 @@ func (b *Binder) record(fields []Column, isNull *expr.Expr) *expr.Expr {
 }
 
 // recordOr binds a row constructor or a whole row of a relation as a record, and anything else as usual.
-func (s clauseBinder) recordOr(n *pg.Node) (*expr.Expr, error) {
+func (s clauseBinder) recordOr(n *pg.Node) (_ *expr.Expr, err error) {
 	var fields []Column
+	var row spelledRow
 	for i, arg := range s.Spread(n.GetRowExpr().GetArgs(), s.scope) {
-		value, err := s.bindKnown(arg)
+		written, err := s.bind(arg)
+		value := written
+		if err == nil && written.Type.Is(datum.Unknown) {
+			value, err = s.coerce(written, textType, expr.Implicit)
+		}
 		if err != nil {
 			return nil, err
 		}
 		fields = append(fields, Column{Name: "f" + strconv.Itoa(i+1), Type: value.Type, Merged: value})
+		row.values = append(row.values, s.refresh(written))
 	}
-	var isNull *expr.Expr
 	if ref := n.GetColumnRef(); ref != nil {
-		var err error
-		if fields, isNull, err = s.wholeRow(ref).asValue(); err != nil {
+		relation := s.wholeRow(ref)
+		if fields, row.isNull, err = relation.asValue(); err != nil {
 			return nil, err
+		}
+		row.isRelation = true
+		var own []expr.Field
+		if relation.Of != 0 && s.Routines.Schema != nil {
+			own, _ = RowFields(s.Routines.Schema, relation.Of) // none, if the statement is making the table
+		}
+		for i := range fields {
+			if row.values = append(row.values, fields[i].Expr()); i < len(own) {
+				fields[i].Name, fields[i].Origin = own[i].Name, own[i].Origin
+			}
 		}
 	}
 	if len(fields) == 0 {
 		return s.bind(n)
 	}
-	return s.record(fields, isNull), s.Meter.Reserve(len(fields) * nodeBytes)
-}
-
-// withNewColumns is for a stored text that passes n, bound as arg, for a table's row. A subquery, a WITH query or a join keeps
-// the columns that it had, so its row gets NULL for those that the table has gained, as in PostgreSQL.
-func (s clauseBinder) withNewColumns(n *pg.Node, arg *expr.Expr, table catalog.TableID) (*expr.Expr, error) {
-	if n.GetColumnRef() == nil {
-		return arg, nil
+	e := s.record(fields, row.isNull)
+	if s.spelled == nil {
+		s.spelled = map[*expr.Expr]spelledRow{}
 	}
-	fields, isNull, err := s.wholeRow(n.GetColumnRef()).asValue()
-	wanted, _ := RowFields(s.Routines.Schema, table)
-	sameName := func(a Column, b expr.Field) bool { return a.Name == b.Name }
-	if err != nil || len(fields) == 0 || len(fields) >= len(wanted) || !slices.EqualFunc(fields, wanted[:len(fields)], sameName) {
-		return arg, err
-	}
-	for _, field := range wanted[len(fields):] {
-		fields = append(fields, Column{Name: field.Name, Type: field.Type, Merged: expr.NewConst(datum.Null, field.Type)})
-	}
-	return s.record(fields, isNull), s.Meter.Reserve(len(fields) * nodeBytes)
+	s.spelled[e] = row
+	return e, s.Meter.Reserve(len(fields) * nodeBytes)
 }

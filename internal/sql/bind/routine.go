@@ -130,7 +130,7 @@ func (b *Binder) match(n *pg.FuncCall, t *catalog.Table) (*expr.Func, candidate)
 			return nil, c
 		}
 		place = min(place, last)
-		declared := b.Routines.Schema.ValueType(c.params[place].Type)
+		declared := b.declaredType(c.params[place].Type)
 		if c.packs && place == last {
 			declared = declared.Elem()
 		}
@@ -165,16 +165,16 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		hides := func(earlier *expr.Func) bool { // on search_path
 			return candidates[earlier].object != nil && candidates[earlier].object.Namespace != t.Namespace && slices.Equal(earlier.Args, f.Args)
 		}
-		if f != nil && s.takesRows(c, n, args, len(others) > 0) && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
+		if f != nil && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
 			signatures, candidates[f] = append(slices.DeleteFunc(signatures, isTwin), f), c
 		}
 	}
 	for i := range args {
 		args[i] = b.refresh(args[i])
 	}
-	best := resolve(signatures, typesOf(args))
-	if len(best) != 1 || slices.ContainsFunc(signatures, func(f *expr.Func) bool { return f != best[0] && slices.Equal(f.Args, best[0].Args) }) {
-		err := unresolved(name, typesOf(args), len(best) > 0)
+	best := b.resolveWithRows(signatures, args)
+	if len(best) != 1 || hasTwin(signatures, best[0]) {
+		err := unresolved(name, b.sqlTypes(args), len(best) > 0)
 		mayBeBuiltIn := len(others) > 0 || len(n.Funcname) == 1 && absentFunctions.MatchString(name)
 		if len(best) == 0 && mayBeBuiltIn && n != b.Procedure {
 			err = pgerr.From(err).WithDetail(MayLackForm)
@@ -198,18 +198,11 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row == 0 {
 			return nil, nil, err
 		}
-		if of := c.params[place].Type.Row; of != 0 && b.OnForeignRow != nil && s.isForeignRow(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), of) {
-			b.OnForeignRow(of)
-		}
-		if of := c.params[place].Type.Row; of != 0 && b.Pins.isStored {
-			if args[i], err = s.withNewColumns(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), args[i], of); err != nil {
-				return nil, nil, err
-			}
-		}
 		if to := best[0].Args[i]; b.OnConversion != nil && c.params[place].Type.Scalar != nil && to != args[i].Type.Base() {
 			b.OnConversion(cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i]), to)
 		}
 	}
+	b.Meaning.Add(Referent{Object: c.object.ID})
 	if b.OnRoutine != nil {
 		b.OnRoutine(n, c.object)
 	}
@@ -218,38 +211,6 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		call.Collation, err = s.collationOfCall(n, args)
 	}
 	return call, nil, err
-}
-
-// takesRows reports whether the parameters that have a row type can take their arguments. All rows are typed as text, so
-// resolve cannot tell. A row from a variable or a function is known only by its fields, which then decide against a built-in rival.
-func (s clauseBinder) takesRows(c candidate, n *pg.FuncCall, args []*expr.Expr, hasRivals bool) bool {
-	for i, place := range c.places {
-		wanted, arg := c.params[place].Type.Row, cmp.Or(n.Args[i].GetNamedArgExpr().GetArg(), n.Args[i])
-		if wanted == 0 || args[i].Type.Is(datum.Unknown) || arg.GetRowExpr() != nil {
-			continue
-		}
-		if ref := arg.GetColumnRef(); ref != nil {
-			if of := s.wholeRow(ref).Of; of == wanted {
-				continue
-			} else if of != 0 {
-				return false
-			}
-		}
-		fields, _ := RowFields(s.Routines.Schema, wanted)
-		if hasRivals && !slices.EqualFunc(s.FieldsOf(args[i]), fields, func(a Column, b expr.Field) bool { return a.Name == b.Name }) {
-			return false
-		}
-	}
-	return true
-}
-
-// isForeignRow reports whether the fields of an argument stay as they are when the table's columns change.
-func (s clauseBinder) isForeignRow(arg *pg.Node, table catalog.TableID) bool {
-	if ref := arg.GetColumnRef(); ref != nil {
-		row := s.wholeRow(ref)
-		return len(row.Columns) > 0 && row.Of != table
-	}
-	return arg.GetRowExpr() != nil || arg.GetAConst().GetSval() != nil
 }
 
 // collationOfCall returns the one that a routine gets from its arguments.
@@ -327,7 +288,9 @@ func (b *Binder) complete(c candidate, f *expr.Func, args []*expr.Expr, location
 		var value *expr.Expr
 		switch t, at := typeOf(p.Type), slices.Index(c.places, place); {
 		case at < 0:
-			value, err = b.DefaultOf(p, t)
+			value, err = b.DefaultOf(p)
+		case p.Type.Row != 0:
+			value, err = b.toRow(args[at], p.Type.Row, expr.Implicit)
 		case c.packs && p.Mode == catalog.Variadic:
 			value, err = &expr.Expr{Op: expr.Array, Type: t, Args: args[at:]}, b.coerceAll(args[at:], t.Elem(), expr.Implicit)
 		case IsShifted(args[at].Type) && t.Kind != datum.Text:
@@ -372,12 +335,22 @@ func RowFields(schema *catalog.Schema, id catalog.TableID) (fields []expr.Field,
 	if t == nil {
 		return nil, pgerr.New(pgerr.UndefinedObject, "the type of a function's rows no longer exists")
 	}
-	for _, column := range t.Columns {
-		if !column.Hidden {
-			fields = append(fields, expr.Field{Name: column.Name, Type: column.Type, Collation: column.Collation})
-		}
+	if fields = FieldsOfTable(t); len(fields) == 0 {
+		return nil, nil
 	}
 	return fields, nil
+}
+
+// FieldsOfTable is RowFields for a definition.
+func FieldsOfTable(t *catalog.Table) []expr.Field {
+	fields := make([]expr.Field, 0, len(t.Columns))
+	for slot := range t.Columns {
+		if column := &t.Columns[slot]; !column.Hidden {
+			origin := expr.Origin{Table: uint32(t.ID), Slot: slot}
+			fields = append(fields, expr.Field{Name: column.Name, Type: column.Type, Collation: column.Collation, Origin: origin})
+		}
+	}
+	return fields
 }
 
 // parseStored charges for the tree, since a short statement can lead to many.
@@ -388,15 +361,26 @@ func (b *Binder) parseStored(text string) (*pg.Node, error) {
 	return syntax.ParseStored(text)
 }
 
-// DefaultOf binds the default of a parameter, whose type is t.
-func (b *Binder) DefaultOf(p catalog.Param, t datum.Type) (*expr.Expr, error) {
+// DefaultOf binds the default of a parameter.
+func (b *Binder) DefaultOf(p catalog.Param) (*expr.Expr, error) {
 	n, err := b.parseStored(p.Default.Text)
 	if err != nil {
 		return nil, err
 	}
-	defer func(pins Pins) { b.Pins = pins }(b.Pins)
-	b.Pins = PinTo(p.Default.Uses)
-	return b.Assign(n, nil, Clause{Name: "the default of a parameter"}, p.Name, t)
+	defer b.EnterStored(p.Default.Uses)()
+	return b.AssignParam(n, p, Clause{Name: "the default of a parameter"})
+}
+
+// AssignParam binds n as the default of a parameter.
+func (b *Binder) AssignParam(n *pg.Node, p catalog.Param, c Clause) (*expr.Expr, error) {
+	if p.Type.Row == 0 {
+		return b.Assign(n, nil, c, p.Name, b.Routines.Schema.ValueType(p.Type))
+	}
+	e, err := clauseBinder{b, nil, c}.recordOr(n)
+	if err != nil {
+		return nil, err
+	}
+	return b.toRow(e, p.Type.Row, expr.Assignment)
 }
 
 // routineCall binds a call in an expression, for which there are Overloads.
@@ -445,7 +429,7 @@ var ErrUnknownRecord = pgerr.New(pgerr.SyntaxError, `a column definition list is
 // ColumnsOf describes the fields of a record.
 func ColumnsOf(fields []expr.Field) (columns []Column) {
 	for _, field := range fields {
-		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation})
+		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation, Origin: field.Origin})
 	}
 	return columns
 }

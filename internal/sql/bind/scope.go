@@ -52,6 +52,8 @@ type Column struct {
 	Merged *expr.Expr
 	// System says that a star leaves the column out, as it does tableoid.
 	System bool
+	// Origin is set only in a field of a table's row.
+	Origin expr.Origin
 }
 
 // Expr returns the column's value.

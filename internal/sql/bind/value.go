@@ -130,7 +130,7 @@ func (s clauseBinder) cast(c *pg.TypeCast) (*expr.Expr, error) {
 	t, err := s.TypeName(c.TypeName)
 	if err != nil {
 		if row := s.Routines.RowType(c.TypeName); row != nil && len(c.TypeName.ArrayBounds) == 0 && s.Functions != nil && (s.OnLiteral == nil || s.KeepsRowTypes) {
-			return s.castToRow(c.Arg, row)
+			return s.castToRow(c.Arg, row.ID)
 		}
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (v *Variables) AppendKey(key []byte) []byte {
 func appendField(key []byte, f expr.Field) []byte {
 	key = binary.AppendUvarint(append(append(key, f.Name...), 0), uint64(f.Type.OID()))
 	key = binary.AppendUvarint(binary.AppendVarint(key, int64(f.Type.Mod)), uint64(len(f.Fields)))
-	key = append(append(key, f.Collation...), 0)
+	key = binary.AppendUvarint(append(append(key, f.Collation...), 0), uint64(f.Origin.Table))
 	for _, field := range f.Fields {
 		key = appendField(key, field)
 	}
@@ -113,7 +113,7 @@ func (p place) isWholeRow() bool { return p.IsRow && (len(p.rest) == 0 || p.rest
 
 func (b *Binder) fieldsAt(p place) (columns []Column) {
 	for i, field := range p.Fields {
-		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation, Merged: b.fieldAt(p, i)})
+		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation, Origin: field.Origin, Merged: b.fieldAt(p, i)})
 	}
 	return columns
 }
@@ -150,6 +150,7 @@ func (b *Binder) variable(p place) (*expr.Expr, error) {
 	if at < 0 {
 		return nil, ErrNoField(p.Name, p.rest[0])
 	}
+	b.Meaning.addField(p.Fields[at].Origin, p.Fields[at].Type)
 	return b.fieldAt(p, at), nil
 }
 

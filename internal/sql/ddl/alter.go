@@ -110,7 +110,7 @@ func (a *alterer) apply(command *pg.AlterTableCmd) error {
 	case pg.AlterTableType_AT_AddColumn:
 		return a.addNewColumn(command.Def.GetColumnDef(), command.MissingOk)
 	case pg.AlterTableType_AT_DropColumn:
-		return a.skipIf(command.MissingOk, pgerr.UndefinedColumn, a.onColumn(command, a.dropUnneededColumn))
+		return a.skipIf(command.MissingOk, pgerr.UndefinedColumn, a.onColumn(command, a.dropColumn))
 	case pg.AlterTableType_AT_ColumnDefault:
 		return a.onColumn(command, a.changeDefault)
 	case pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:

@@ -256,52 +256,15 @@ func (c *Context) dropBrokenUses(t *catalog.Table, cascade bool) (dropped bool, 
 	return false, nil
 }
 
-// checkStoredNames refuses to rename what some definition has kept by its name.
-func (c *Context) checkStoredNames() error {
+// checkStoredCalls refuses to rename a function that a default, an index or a check calls, since the call has its name.
+func (c *Context) checkStoredCalls() error {
 	for _, t := range c.objects() {
-		uses := t.RoutineUses()
-		for _, id := range uses {
+		for _, id := range t.RoutineUses() {
 			was, now := c.before.ObjectByID(id), c.Schema().ObjectByID(id)
-			isText := func(source *catalog.Source) bool { return source != nil && slices.Contains(source.Uses, id) }
-			switch {
-			case was == nil || now == nil || c.before.FullNamer(was, was.Name) == c.Schema().FullNamer(now, now.Name):
-			case now.Routine != nil && now.Routine.Result.Pseudo != catalog.TriggerType,
-				slices.ContainsFunc(t.Triggers, func(trigger catalog.Trigger) bool { return isText(trigger.When) }),
-				t.Routine != nil && slices.Contains(t.Routine.BodyUses, id),
-				t.Routine != nil && slices.ContainsFunc(t.Routine.Params, func(p catalog.Param) bool { return isText(p.Default) }):
+			if was != nil && now != nil && now.Routine != nil && now.Routine.Result.Pseudo != catalog.TriggerType &&
+				c.before.FullNamer(was, was.Name) != c.Schema().FullNamer(now, now.Name) {
 				return pgerr.Unsupported("renaming %s, which the definition of %s names,", was.Label(), t.Label())
 			}
-		}
-	}
-	return nil
-}
-
-// rowsReturnedToViews lists the relations whose rows a view gets from a function, if a statement may change their columns.
-func (c *Context) rowsReturnedToViews(tree *pg.Node) (relations []*catalog.Table) {
-	if tree.GetAlterTableStmt() == nil && tree.GetRenameStmt() == nil && !tree.GetViewStmt().GetReplace() {
-		return nil
-	}
-	for _, view := range c.objects() {
-		if view.Query() == nil {
-			continue
-		}
-		for _, id := range view.Query().Routines {
-			if row := c.Schema().ObjectByID(id).Routine.Result.Row; row != 0 {
-				relations = append(relations, c.definition(row).Clone())
-			}
-		}
-	}
-	return relations
-}
-
-// checkSameColumns refuses a change to those. A view keeps the columns that a relation had, but not those of a function.
-func (c *Context) checkSameColumns(relations []*catalog.Table) error {
-	shown := func(t *catalog.Table) []catalog.Column {
-		return slices.DeleteFunc(slices.Clone(t.Columns), func(c catalog.Column) bool { return c.Hidden || c.Dropped })
-	}
-	for _, was := range relations {
-		if !slices.EqualFunc(shown(was), shown(c.definition(was.ID)), func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }) {
-			return pgerr.Unsupported("changing the columns of %q, whose rows a function returns to a view,", was.Name).WithHint("Drop the view first, and make it again afterwards.")
 		}
 	}
 	return nil

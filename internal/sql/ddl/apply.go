@@ -44,7 +44,8 @@ type Context struct {
 	// DropAtCommit is set to a new table that the caller must pass to Drop before its transaction commits.
 	DropAtCommit catalog.TableID
 
-	before      *catalog.Schema // the statement, if that may drop or rename something
+	before      *catalog.Schema // the statement
+	redefined   catalog.TableID // the view or the routine that the statement replaces
 	writtenKeys []writtenKey
 	altered     []catalog.TableID                  // the tables whose columns or constraints the statement may have changed
 	named       map[catalog.TableID][]catalog.Name // see namedByViews; as it was before the statement
@@ -55,17 +56,13 @@ type Context struct {
 func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 	can, cascade := removes(tree)
 	renames := tree.GetRenameStmt() != nil || tree.GetAlterObjectSchemaStmt() != nil
+	c.before = c.Edit.Previous()
 	if can || renames {
-		c.before = c.Schema().EditPrivately(nil).Schema()
 		if c.named, err = c.namedByViews(); err != nil {
 			return "", err
 		}
 	}
-	returned := c.rowsReturnedToViews(tree)
 	command, err = c.dispatch(tree)
-	if err == nil {
-		err = c.checkSameColumns(returned)
-	}
 	if err == nil && c.Options.Path.Temporary != "" {
 		err = c.checkLifetimes()
 	}
@@ -75,7 +72,10 @@ func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 	if can && err == nil {
 		err = c.dropDependents(cascade)
 	} else if renames && err == nil {
-		err = cmp.Or(c.checkStoredNames(), c.renameInViews(c.before, tree.GetRenameStmt().GetNewname()), c.renameInTriggers())
+		err = cmp.Or(c.checkStoredCalls(), c.renameInViews(c.before, tree.GetRenameStmt().GetNewname()), c.renameInTriggers())
+	}
+	if err == nil {
+		err = c.checkMeanings(can || renames)
 	}
 	return command, err
 }

@@ -25,9 +25,6 @@ func (a *alterer) addNewColumn(def *pg.ColumnDef, ifNotExists bool) error {
 	if _, taken := t.Column(def.Colname); taken {
 		return a.skipIf(ifNotExists, pgerr.DuplicateColumn, errColumnExists(t, def.Colname))
 	}
-	if err := a.checkNotBuiltByPosition(t); err != nil {
-		return err
-	}
 	if err := a.addColumn(def); err != nil {
 		return bind.At(err, def.Location)
 	}
@@ -52,9 +49,6 @@ func (a *alterer) dropColumn(slot int, command *pg.AlterTableCmd) error {
 		return err
 	}
 	t, cascade := a.table, cascades(command.Behavior)
-	if err := a.checkNotBuiltByPosition(t); err != nil {
-		return err
-	}
 	if err := a.beforeDropColumn(t, slot, cascade); err != nil {
 		return err
 	}

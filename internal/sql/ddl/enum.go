@@ -13,7 +13,6 @@ import (
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/expr"
 )
 
 const (
@@ -123,49 +122,12 @@ func (c *Context) alterEnum(s *pg.AlterEnumStmt) error {
 
 func (c *Context) renameLabel(t *catalog.Table, position int, label string) error {
 	value := &t.Enum.Values[position]
-	// A view keeps its query as text, in which a literal does not say of which type it is.
-	for _, view := range c.objects() {
-		if view.Query() == nil {
-			continue
-		}
-		query, err := syntax.Parse(view.Query().Query)
-		if err != nil {
-			return err
-		}
-		if syntax.Contains(query, func(constant *pg.A_Const) bool { return spellsLabel(constant, value.Label) }) && c.mayUseEnum(view, t.ID) {
-			return pgerr.Unsupported("renaming an enum label that the view %s mentions", view.Name).WithHint("Drop the view, and create it again afterwards.")
-		}
-	}
 	if err := checkLabel(t.Enum, label); err != nil {
-		return err
-	}
-	if err := c.checkLabelUnmentioned(t.ID, value.Label); err != nil {
 		return err
 	}
 	value.Label = label
 	value.Renames++
 	return nil
-}
-
-// mayUseEnum binds a view that does not list the enum, since an earlier release left out those of literals in the select list of an EXISTS.
-func (c *Context) mayUseEnum(view *catalog.Table, enum catalog.TableID) (uses bool) {
-	if slices.Contains(view.Enums(), enum) {
-		return true
-	}
-	err := c.eachLiteral(view, func(_ int32, _ string, value *expr.Expr) {
-		uses = uses || value.Type.Enum != nil && catalog.TableID(value.Type.Enum.ID) == enum
-	})
-	return uses || err != nil
-}
-
-// spellsLabel reports whether a constant is a label, or an array that has it.
-func spellsLabel(constant *pg.A_Const, label string) bool {
-	literal := constant.GetSval()
-	if literal == nil {
-		return false
-	}
-	array, err := datum.ParseText(datum.Text.Type().ArrayOf(), literal.Sval, time.UTC)
-	return literal.Sval == label || err == nil && slices.ContainsFunc(slices.Collect(array.Elements()), func(d datum.Datum) bool { return !d.IsNull() && d.Text() == label })
 }
 
 func (c *Context) renameEnum(s *pg.RenameStmt) error {

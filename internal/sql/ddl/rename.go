@@ -19,7 +19,7 @@ func (c *Context) rename(s *pg.RenameStmt) (command string, err error) {
 		return "ALTER " + kindOf(s.RenameType), c.renameScope(s)
 	case pg.ObjectType_OBJECT_COLUMN:
 		command = "ALTER " + kindOf(s.RelationType)
-		err = c.renamePart(s, c.renameUnneededColumn)
+		err = c.renamePart(s, renameColumn)
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		err = c.renamePart(s, c.renameConstraint)
 	default:

@@ -66,6 +66,10 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 	if err := checkSameSignature(old.Routine, r); err != nil {
 		return err.WithHint("Use DROP %s %s first.", old.Keyword(), c.Schema().Signature(old, catalog.BareNamer))
 	}
+	if !c.Options.ForwardReferences && c.defaultsCall(r, old.ID, map[catalog.TableID]bool{}) {
+		return pgerr.Unsupported("a parameter's default that calls its own routine")
+	}
+	c.redefined = old.ID
 	r.Private, r.Executors, r.Overloaded = old.Routine.Private, old.Routine.Executors, old.Routine.Overloaded
 	if !slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), c.keepsDefault) {
 		if err := c.checkCopiedDefaults(old, r); err != nil {
@@ -78,6 +82,16 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 		return err
 	}
 	return c.checkTakesNoCall(c.Schema().Object(name))
+}
+
+// defaultsCall reports whether the defaults of r call a routine, directly or by way of other routines' defaults. No dump
+// can make a routine whose defaults call it: the call would fail, or mean an overload.
+func (c *Context) defaultsCall(r *catalog.Routine, id catalog.TableID, seen map[catalog.TableID]bool) bool {
+	return slices.ContainsFunc(r.Uses(), func(used catalog.TableID) bool {
+		t, isNew := c.Schema().ObjectByID(used), !seen[used]
+		seen[used] = true
+		return used == id || isNew && t != nil && t.Routine != nil && c.defaultsCall(t.Routine, id, seen)
+	})
 }
 
 // replaceRoutine refuses to change the values of a function while a table has a copy of it.
@@ -116,7 +130,7 @@ func (c *Context) keepsDefault(was, is catalog.Param) bool {
 	meaning := func(p catalog.Param) *expr.Expr {
 		binder := c.newBinder()
 		binder.Functions = c.System.Functions
-		value, err := binder.DefaultOf(p, c.Schema().ValueType(p.Type))
+		value, err := binder.DefaultOf(p)
 		if err != nil {
 			return nil
 		}
@@ -187,7 +201,7 @@ func (c *Context) addParam(r *catalog.Routine, n *pg.FunctionParameter) (err err
 		return pgerr.Unsupported("a default for a polymorphic parameter")
 	case n.Defexpr != nil:
 		p.Default, err = c.source(n.Defexpr, func(b *bind.Binder, n *pg.Node) error {
-			_, err := b.Assign(n, nil, bind.Clause{Name: bind.InDefault}, p.Name, t)
+			_, err := b.AssignParam(n, p, bind.Clause{Name: bind.InDefault})
 			return err
 		})
 	}

@@ -279,9 +279,6 @@ func (c *Context) renameSequence(found catalog.NamedSequence, to string) error {
 	if err := c.Schema().CheckFree(found.Record.Sibling(to)); err != nil {
 		return err
 	}
-	if err := c.checkSequenceUnmentioned(found.FullName()); err != nil {
-		return err
-	}
 	if found.InColumn() {
 		c.Edit.SetSequence(found, func(sequence *catalog.Sequence) { sequence.Name = to })
 	} else {

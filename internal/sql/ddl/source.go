@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -92,7 +90,7 @@ func (c *Context) nameOfType(t datum.Type) (*pg.TypeName, error) {
 func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (_ *catalog.Source, err error) {
 	n = proto.CloneOf(n) // other sessions share the statement's tree
 	binder, names := c.newBinder(), new(catalog.View)
-	binder.Functions, binder.KeepsRowTypes = c.System.Functions, true
+	binder.Functions, binder.KeepsRowTypes, binder.Meaning = c.System.Functions, true, new(bind.Meaning)
 	instants, literals := timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
 		instants.note(location, text, value)
@@ -102,6 +100,7 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 	if err := cmp.Or(check(binder, n), spellOutCalls(n)); err != nil {
 		return nil, err
 	}
+	c.touchMeant(binder.Meaning)
 	instants.spellOut(n)
 	literals.spellOut(n)
 	c.bindTypes(names, n)
@@ -128,24 +127,12 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 }
 
 // bindBody gives a routine the body RETURN value.
-func (c *Context) bindBody(r *catalog.Routine, value *pg.Node) (err error) {
-	variables := &bind.Variables{Conflict: bind.UseColumn}
-	for i, p := range r.Inputs() {
-		v := bind.Variable{Label: r.Name, Type: c.Schema().ValueType(p.Type), IsRow: p.Type.Row != 0}
-		if p.Type.Pseudo != "" {
-			return errDefinition("SQL function with unquoted function body cannot have polymorphic arguments")
-		} else if v.IsRow {
-			if v.Fields, err = bind.RowFields(c.Schema(), p.Type.Row); err != nil {
-				return err
-			}
-		}
-		for _, v.Name = range []string{p.Name, "$" + strconv.Itoa(i+1)} {
-			variables.List = append(variables.List, v)
-		}
+func (c *Context) bindBody(r *catalog.Routine, value *pg.Node) error {
+	if slices.ContainsFunc(r.Inputs(), func(p catalog.Param) bool { return p.Type.Pseudo != "" }) {
+		return errDefinition("SQL function with unquoted function body cannot have polymorphic arguments")
 	}
 	body, err := c.source(value, func(b *bind.Binder, n *pg.Node) error {
-		b.Variables, b.Params = variables, variables.Types()
-		_, _, err := c.bindColumns(new(catalog.Table), c.Schema(), b, syntax.Select(n), nil)
+		err := c.bindReturned(b, r, n)
 		syntax.Each(n, func(call *pg.FuncCall) { // the calls of routines get their own schemas afterwards
 			if len(call.Funcname) == 1 {
 				call.Funcname = []*pg.Node{pg.MakeStrNode("pg_catalog"), call.Funcname[0]}
@@ -159,80 +146,21 @@ func (c *Context) bindBody(r *catalog.Routine, value *pg.Node) (err error) {
 	return err
 }
 
-// sourcesOf returns the expressions that an object keeps as text.
-func sourcesOf(t *catalog.Table) (trees []*pg.Node, _ error) {
-	var texts []string
-	for _, trigger := range t.Triggers {
-		if trigger.When != nil {
-			texts = append(texts, trigger.When.Text)
-		}
-	}
-	if r := t.Routine; r != nil {
-		for _, p := range r.Params {
-			if p.Default != nil {
-				texts = append(texts, p.Default.Text)
+// bindReturned binds the value of a RETURN body.
+func (c *Context) bindReturned(b *bind.Binder, r *catalog.Routine, value *pg.Node) (err error) {
+	b.Variables = &bind.Variables{Conflict: bind.UseColumn}
+	for i, p := range r.Inputs() {
+		v := bind.Variable{Label: r.Name, Type: c.Schema().ValueType(p.Type), IsRow: p.Type.Row != 0}
+		if v.IsRow {
+			if v.Fields, err = bind.RowFields(c.Schema(), p.Type.Row); err != nil {
+				return err
 			}
 		}
-		if r.Bound {
-			texts = append(texts, strings.TrimPrefix(r.Body, "SELECT "))
+		for _, v.Name = range []string{p.Name, "$" + strconv.Itoa(i+1)} {
+			b.Variables.List = append(b.Variables.List, v)
 		}
 	}
-	for _, text := range texts {
-		tree, err := syntax.ParseStored(text)
-		if err != nil {
-			return nil, err
-		}
-		trees = append(trees, tree)
-	}
-	return trees, nil
-}
-
-// checkUnmentioned refuses to rename what such an expression mentions in a literal, which would then mean something else.
-func (c *Context) checkUnmentioned(what string, mentions func(t *catalog.Table, source *pg.Node) bool) error {
-	for _, t := range c.objects() {
-		sources, err := sourcesOf(t)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(sources, func(source *pg.Node) bool { return mentions(t, source) }) {
-			return pgerr.Unsupported("renaming %s, which the definition of %s names,", what, t.Label()).WithHint("Drop the trigger or the function, and create it again afterwards.")
-		}
-	}
-	return nil
-}
-
-func (c *Context) checkSequenceUnmentioned(sequence catalog.Name) error {
-	return c.checkUnmentioned(sequence.Local, func(t *catalog.Table, source *pg.Node) (named bool) {
-		logical.NameVisitor{Schema: c.Schema(), Path: c.Schema().HomeOf(t), Visit: func(name catalog.Name) string {
-			named = named || name == sequence
-			return ""
-		}}.Walk(source)
-		return named
-	})
-}
-
-// A literal does not say of which type it is, so this goes by the types that are within its reach.
-func (c *Context) checkLabelUnmentioned(enum catalog.TableID, label string) error {
-	return c.checkUnmentioned("an enum label", func(t *catalog.Table, source *pg.Node) bool {
-		return syntax.Contains(source, func(constant *pg.A_Const) bool { return spellsLabel(constant, label) }) &&
-			(syntax.Contains(source, func(*pg.RangeVar) bool { return true }) || c.reachesEnum(t, enum))
-	})
-}
-
-func (c *Context) reachesEnum(from *catalog.Table, enum catalog.TableID) bool {
-	isOfEnum := func(column catalog.Column) bool {
-		return column.Type.Enum != nil && catalog.TableID(column.Type.Enum.ID) == enum
-	}
-	reached := []*catalog.Table{from}
-	for i := 0; i < len(reached); i++ {
-		if reached[i].ID == enum || slices.ContainsFunc(reached[i].Columns, isOfEnum) {
-			return true
-		}
-		for _, id := range reached[i].RoutineUses() {
-			if t := c.Schema().ObjectByID(id); t != nil && !slices.Contains(reached, t) {
-				reached = append(reached, t)
-			}
-		}
-	}
-	return false
+	b.Params = b.Variables.Types()
+	_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), b, syntax.Select(value), nil)
+	return err
 }

@@ -45,7 +45,8 @@ type constraint struct {
 // NewBinder returns a binder without session functions, because the catalog stores
 // what it binds and any node may evaluate it.
 func NewBinder(env *expr.Env, options plan.Options, schema *catalog.Schema) *bind.Binder {
-	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: options.Enums(schema), Routines: options.Routines(schema)}
+	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: options.Enums(schema), Routines: options.Routines(schema),
+		LoadsDump: options.ForwardReferences}
 }
 
 func (c *Context) newBinder() *bind.Binder { return NewBinder(c.Env, c.Options, c.Schema()) }

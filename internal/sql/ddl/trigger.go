@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -139,8 +140,11 @@ func (c *Context) setFunction(t *catalog.Table, trigger *catalog.Trigger, name [
 	return nil
 }
 
-func (c *Context) setCondition(t *catalog.Table, trigger *catalog.Trigger, condition *pg.Node) error {
-	fields, err := bind.RowFields(c.Schema(), t.ID)
+func (c *Context) setCondition(t *catalog.Table, trigger *catalog.Trigger, condition *pg.Node) (err error) {
+	// As in PostgreSQL, ROW(NEW.*) has the columns that the table has now.
+	condition, spreader := proto.CloneOf(condition), &bind.Binder{Variables: triggerVariables(t)}
+	spreader.Params = spreader.Variables.Types()
+	syntax.Each(condition, func(row *pg.RowExpr) { row.Args = spreader.Spread(row.Args, nil) })
 	absent := map[string]catalog.Events{"old": catalog.OnInsert, "new": catalog.OnDelete}
 	syntax.Each(condition, func(ref *pg.ColumnRef) {
 		names := syntax.Names(ref.Fields)
@@ -154,15 +158,22 @@ func (c *Context) setCondition(t *catalog.Table, trigger *catalog.Trigger, condi
 	if err != nil {
 		return err
 	}
-	trigger.When, err = c.source(condition, func(b *bind.Binder, n *pg.Node) error {
-		b.Variables = &bind.Variables{List: []bind.Variable{{Name: "new", IsRow: true, Fields: fields}, {Name: "old", IsRow: true, Fields: fields}}}
-		b.Params = b.Variables.Types()
-		e, err := b.Expr(n, nil, bind.Clause{Name: "trigger WHEN conditions"})
-		if err == nil && !e.Type.Is(datum.Bool) {
-			err = pgerr.New(pgerr.DatatypeMismatch, "argument of WHEN must be type boolean, not type %s", e.Type)
-		}
-		return err
-	})
+	trigger.When, err = c.source(condition, func(b *bind.Binder, n *pg.Node) error { return bindCondition(b, t, n) })
+	return err
+}
+
+func triggerVariables(t *catalog.Table) *bind.Variables {
+	fields := bind.FieldsOfTable(t)
+	return &bind.Variables{List: []bind.Variable{{Name: "new", IsRow: true, Fields: fields}, {Name: "old", IsRow: true, Fields: fields}}}
+}
+
+func bindCondition(b *bind.Binder, t *catalog.Table, condition *pg.Node) error {
+	b.Variables = triggerVariables(t)
+	b.Params = b.Variables.Types()
+	e, err := b.Expr(condition, nil, bind.Clause{Name: "trigger WHEN conditions"})
+	if err == nil && !e.Type.Is(datum.Bool) {
+		err = pgerr.New(pgerr.DatatypeMismatch, "argument of WHEN must be type boolean, not type %s", e.Type)
+	}
 	return err
 }
 

@@ -50,6 +50,7 @@ func (c *Context) createView(s *pg.ViewStmt) error {
 		return err
 	}
 	replaced := old.Clone()
+	c.redefined = old.ID
 	replaced.View, replaced.Columns = view.View, append(replaced.Columns, view.Columns[len(old.Columns):]...)
 	c.Edit.Put(replaced)
 	return nil
@@ -82,11 +83,13 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
 		}
 	}
+	binder.Meaning = new(bind.Meaning)
 	spellOutCalls := c.noteCalls(binder, view.View)
 	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
 	if err := cmp.Or(err, spellOutCalls(query)); err != nil {
 		return err
 	}
+	c.touchMeant(binder.Meaning)
 	instants.spellOut(query)
 	if !fault.On("ddl.no-name-casts") {
 		names.spellOut(query)
@@ -142,7 +145,12 @@ func (z timeLiterals) spellOut(query *pg.Node) {
 // eachLiteral binds a stored view again, to tell how its quoted literals are read.
 func (c *Context) eachLiteral(view *catalog.Table, visit func(location int32, text string, value *expr.Expr)) error {
 	binder := c.newBinder()
-	binder.OnLiteral, binder.Pins = visit, bind.PinTo(view.Query().Routines)
+	binder.OnLiteral = visit
+	return c.bindStoredView(binder, view)
+}
+
+func (c *Context) bindStoredView(binder *bind.Binder, view *catalog.Table) error {
+	binder.Pins = bind.PinTo(view.Query().Routines)
 	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
 	if err == nil {
 		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
@@ -167,6 +175,7 @@ func (c *Context) bindColumns(t *catalog.Table, schema *catalog.Schema, binder *
 	for i, name := range syntax.Names(aliases) {
 		t.Columns[i].Name = name
 	}
+	addReadFields(binder.Meaning, builder, result.Node)
 	return builder, result.Node, nil
 }
 

@@ -151,6 +151,9 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	if alias == nil {
 		s.scope[0].Schema = schema
 	}
+	if function, ok := result.Node.(*Function); ok && n.GetRangeFunction() != nil {
+		s.scope[0].Of = function.rowsOf()
+	}
 	s.scope[0].Scalar = n.GetRangeFunction() != nil && len(result.Columns) == 1
 	s.items[0].derived = slices.ContainsFunc(b.Uses[uses:], func(u Use) bool { return u.Table != nil })
 	return s, err
@@ -172,9 +175,9 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 	now, labels := b.binder.Now, b.binder.Labels
 	b.binder.Now, b.binder.Labels = time.Time{}, nil
 	defer func() { b.binder.Now, b.binder.Labels = now, labels }()
-	variables, pins := b.binder.Variables, b.binder.Pins
-	b.binder.Variables, b.binder.Pins = nil, bind.PinTo(relation.View.Routines)
-	defer func() { b.binder.Variables, b.binder.Pins = variables, pins }()
+	defer func(variables *bind.Variables) { b.binder.Variables = variables }(b.binder.Variables)
+	b.binder.Variables = nil
+	defer b.binder.EnterStored(relation.View.Routines)()
 	result, err := b.query(relation.View.Query, nil, bind.Clause{})
 	if err == nil {
 		result.Columns = renamed(result.Columns, relation.View.Columns)

@@ -339,6 +339,7 @@ func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Resu
 			b.binder.Inherit(ids[0], call.Args...)
 			if call.Routine != 0 {
 				b.binder.SetFields(ids[0], column.Fields)
+				b.binder.Meaning.Offer(ids[0], column)
 				b.binder.Columns[ids[0]].Collation = cmp.Or(column.Collation, b.binder.Columns[ids[0]].Collation)
 			}
 			ids = ids[1:]

@@ -156,14 +156,15 @@ func (v NameVisitor) enum(text string) string {
 	return spelled
 }
 
-func mayNameObjects(view *catalog.View) bool {
-	return strings.Contains(view.Query, "regclass") || strings.Contains(view.Query, "regtype") ||
-		slices.ContainsFunc(sequenceFunctions, func(f string) bool { return slices.Contains(view.Functions, f) })
+// MayNameObjects spares most stored texts from being parsed for a NameVisitor.
+func MayNameObjects(text string) bool {
+	has := func(word string) bool { return strings.Contains(text, word) }
+	return has("regclass") || has("regtype") || slices.ContainsFunc(sequenceFunctions, has)
 }
 
 // NamedObjects returns the names that a NameVisitor finds in an object's query, which may be nil.
 func NamedObjects(schema *catalog.Schema, t *catalog.Table, view *catalog.View) (names []catalog.Name, _ error) {
-	if view == nil || !mayNameObjects(view) {
+	if view == nil || !MayNameObjects(view.Query) {
 		return nil, nil
 	}
 	query, err := syntax.Parse(view.Query)

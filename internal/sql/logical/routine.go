@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -61,6 +62,14 @@ func (b *Builder) routineInFrom(n *pg.FuncCall, definitions []*pg.Node, lateral 
 		call.Columns, err = b.definedColumns(name, definitions)
 	}
 	return []Call{routineRows(call)}, err
+}
+
+// rowsOf returns the table whose type the whole row of a function in FROM has, or 0.
+func (f *Function) rowsOf() catalog.TableID {
+	if len(f.Calls) != 1 || f.Ordinality || len(f.Calls[0].Columns) == 0 {
+		return 0
+	}
+	return catalog.TableID(f.Calls[0].Columns[0].Origin.Table)
 }
 
 // SetSignatures implements bind.Queries.

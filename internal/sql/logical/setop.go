@@ -106,7 +106,10 @@ func (b *Builder) commonColumns(operation string, left, right Result) ([]Column,
 	}
 	columns := slices.Clone(left.Columns)
 	for i := range columns {
-		var err error
+		err := b.binder.CheckSameRows(operation, b.column(left.IDs[i]), b.column(right.IDs[i]))
+		if err != nil {
+			return nil, err
+		}
 		pair := []*expr.Expr{expr.NewConst(datum.Null, left.Columns[i].Type), expr.NewConst(datum.Null, right.Columns[i].Type)}
 		if columns[i].Type, err = b.binder.Unify(pair, operation); err != nil {
 			return nil, err

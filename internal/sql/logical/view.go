@@ -19,7 +19,7 @@ const laterColumn = ""
 // StoredView returns a view of the catalog, ready to be expanded.
 func StoredView(schema *catalog.Schema, view *catalog.Table, meter *expr.Meter) (*View, error) {
 	tree, err := translatedQuery(schema, view.Query(), meter)
-	if err == nil && mayNameObjects(view.Query()) { // an earlier release has stored such names without their schema
+	if err == nil && MayNameObjects(view.Query().Query) { // an earlier release has stored such names without their schema
 		QualifyLiterals(schema, schema.HomeOf(view), tree)
 	}
 	return &View{ID: view.ID, Name: view.Name, Query: tree.GetSelectStmt(), Columns: columnNames(view), Barrier: view.Query().Barrier, Routines: view.Query().Routines}, err

@@ -88,7 +88,8 @@ func (p *planner) noteRecords(result logical.Result) error {
 	describe = func(fields []bind.Column) (described []Column) {
 		count += len(fields)
 		for i := 0; i < len(fields) && count <= maxNestedFields; i++ {
-			described = append(described, Column{Name: fields[i].Name, Type: fields[i].Type, Collation: fields[i].Collation, Fields: describe(p.binder.FieldsOf(fields[i].Merged))})
+			described = append(described, Column{Name: fields[i].Name, Type: fields[i].Type, Collation: fields[i].Collation, Origin: fields[i].Origin,
+				Fields: describe(p.binder.FieldsOf(fields[i].Merged))})
 		}
 		return described
 	}

@@ -49,7 +49,6 @@ type Type struct {
 	Scalar datum.Type
 	IsRow  bool
 	Fields []expr.Field
-	Of     uint32 // the table or composite type that a declaration has named
 
 	Collation string // of a variable that is no row
 }

@@ -108,6 +108,14 @@ func (f *frame) typeOf(d *declaration) (Type, error) {
 	return Type{}, bind.ErrNoField(names[last-1], names[last])
 }
 
+// table returns the table or the composite type whose rows are of this type, or 0.
+func (t Type) table() uint32 {
+	if len(t.Fields) == 0 {
+		return 0
+	}
+	return t.Fields[0].Origin.Table
+}
+
 func (t Type) fieldNamed(name string) int {
 	return slices.IndexFunc(t.Fields, func(f expr.Field) bool { return f.Name == name })
 }
@@ -135,7 +143,7 @@ func (f *frame) assign(names []string, value Value) error {
 	// A later value gets those that another has added meanwhile, if it has them all.
 	if err == nil && v.IsRow && (v.Row == nil || field == "" && len(value.Row) > len(v.Fields)) && !v.isRecord && v.declared != nil && !v.declared.likeColumn {
 		now, failure := f.typeOf(v.declared)
-		if failure == nil && now.Of == v.Of && (v.Row == nil || len(now.Fields) == len(value.Row)) {
+		if failure == nil && now.table() == v.table() && (v.Row == nil || len(now.Fields) == len(value.Row)) {
 			v.Type = now
 		} else if !pgerr.Is(failure, pgerr.UndefinedObject) { // under another search_path the name may mean nothing, or another table
 			err = failure

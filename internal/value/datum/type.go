@@ -141,7 +141,7 @@ func (k Kind) ArrayType() Type { return Type{Kind: k, Array: true} }
 type Type struct {
 	Kind  Kind
 	Array bool      // a one-dimensional array of Kind
-	Mod   int32     // the modifier, as set by WithModifier; zero if there is none
+	Mod   int32     // the modifier, as set by WithModifier; zero if there is none. For a Record, its table
 	Enum  *EnumType `json:",omitzero"` // set if Kind is Enum
 }
 
@@ -179,7 +179,12 @@ func (t Type) Size() int16 {
 }
 
 // Base returns t without its modifier.
-func (t Type) Base() Type { return Type{Kind: t.Kind, Array: t.Array, Enum: t.Enum} }
+func (t Type) Base() Type {
+	if t.Kind != Record {
+		t.Mod = 0
+	}
+	return t
+}
 
 // Elem returns the type of an array's elements.
 func (t Type) Elem() Type {
@@ -228,6 +233,8 @@ func (t Type) String() string {
 		}
 	case t.IsVector():
 		return vectors[t].name
+	case t.Kind == Record:
+		name = "record"
 	case t.Mod == 0 || t.ZeroBased():
 	case t.Kind == Numeric:
 		precision, scale := t.precisionAndScale()

@@ -33,6 +33,14 @@ type Field struct {
 	Fields []Field
 	// Collation is empty for the default one.
 	Collation string
+	// Origin is set in the rows of a table, a view or a composite type. It gives such a row its type.
+	Origin Origin
+}
+
+// An Origin is the column that a field of a row stands for.
+type Origin struct {
+	Table uint32
+	Slot  int
 }
 
 // Each runs a call.
