@@ -60,6 +60,7 @@ func TestARoutineComesBackWhateverItsDefaultsNeed(t *testing.T) {
 		CREATE FUNCTION bound() RETURNS bigint RETURN nextval('ids') + drawn(0);
 		CREATE FUNCTION own(n int) RETURNS int IMMUTABLE RETURN n + 1;
 		CREATE FUNCTION caller(n int DEFAULT own(10)) RETURNS int RETURN n;
+		SET check_function_bodies = off; -- only an earlier release, or its backup, makes such a default
 		CREATE OR REPLACE FUNCTION own(n int DEFAULT own(1)) RETURNS int IMMUTABLE RETURN n + 1;
 		CREATE TABLE t (a bigint DEFAULT drawn(), b bigint DEFAULT of_column(), c bigint DEFAULT bound(), d int DEFAULT own());
 		CREATE VIEW v AS SELECT own(), caller()`)

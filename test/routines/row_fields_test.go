@@ -49,3 +49,50 @@ func TestNoDroppedColumnShiftsTheRowThatAViewPasses(t *testing.T) {
 	conn.Fails(pgerr.UndefinedTable, "TABLE v")
 	gives(t, conn, "TABLE own", "bank")
 }
+
+func TestAChangeThatWouldAlterAStoredTextIsRefused(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do(slips)
+	for _, c := range []struct{ define, refused, allowed string }{
+		{"CREATE VIEW v AS SELECT shown('(,bank,Rome,,)')", "DROP TYPE tag CASCADE", "ALTER TABLE slip RENAME city TO town"},
+		{"CREATE VIEW v AS SELECT * FROM all_slips()", "ALTER TABLE slip RENAME city TO town", "ALTER TABLE slip RENAME TO bill"},
+		{"CREATE VIEW v AS SELECT city FROM all_slips()", "ALTER TABLE slip ALTER city TYPE int USING 7", "ALTER TABLE slip ADD extra int"},
+		{"CREATE FUNCTION f() RETURNS slip RETURN ROW(NULL, 'bank', 'Rome', NULL, 1)", "ALTER TABLE slip DROP note, ADD extra int", "ALTER TABLE slip RENAME note TO memo"},
+		{"CREATE FUNCTION f() RETURNS mood RETURN 'fine'", "ALTER TYPE mood RENAME VALUE 'fine' TO 'good'", "ALTER TYPE mood RENAME TO temper"},
+		{"CREATE FUNCTION f(r slip DEFAULT ROW(NULL, 'bank', 'Rome', NULL, 1)) RETURNS int RETURN 1", "ALTER TABLE slip DROP note", "ALTER TABLE slip RENAME note TO memo"},
+		{"CREATE FUNCTION f(r slip) RETURNS text RETURN r.payee || (SELECT city FROM (SELECT 'fine' AS city) s)", "ALTER TABLE slip DROP payee",
+			"ALTER TABLE slip RENAME city TO town; ALTER TABLE slip ALTER payee TYPE text; ALTER TYPE mood RENAME VALUE 'fine' TO 'good'"},
+		{"CREATE FUNCTION f(n int) RETURNS int RETURN f.n", "ALTER FUNCTION f RENAME TO g", "CREATE OR REPLACE FUNCTION f(n int) RETURNS int RETURN 2"},
+		{"CREATE SCHEMA s; CREATE TABLE s.t (id serial); CREATE FUNCTION f() RETURNS bigint RETURN nextval('s.t_id_seq')", "ALTER SCHEMA s RENAME TO z",
+			"ALTER TABLE s.t RENAME TO u; ALTER TABLE s.u ALTER id DROP DEFAULT; TRUNCATE s.u RESTART IDENTITY"},
+		{"CREATE FUNCTION f(a int) RETURNS int RETURN 1; CREATE FUNCTION f(a int, b int) RETURNS int RETURN 2; CREATE VIEW v AS SELECT f(1) + f(1, 2)",
+			"CREATE OR REPLACE FUNCTION f(a int, b int DEFAULT 0) RETURNS int RETURN 2", "CREATE OR REPLACE FUNCTION f(a int DEFAULT 0) RETURNS int RETURN 3"},
+		{"CREATE VIEW u AS SELECT (a_slip()).city AS c; CREATE VIEW v AS TABLE u", "ALTER TABLE slip DROP city",
+			"CREATE OR REPLACE VIEW u AS SELECT (a_slip()).note::text AS c; ALTER TABLE slip DROP city"},
+		{"CREATE FUNCTION f(n int) RETURNS int RETURN n; CREATE FUNCTION g(n int DEFAULT f(1)) RETURNS int RETURN n",
+			"CREATE OR REPLACE FUNCTION f(n int DEFAULT g(2)) RETURNS int RETURN n", "CREATE OR REPLACE FUNCTION f(n int DEFAULT 2) RETURNS int RETURN n"},
+		{"CREATE FUNCTION f(n int) RETURNS int RETURN n", "CREATE OR REPLACE FUNCTION f(n int DEFAULT f(1)) RETURNS int RETURN n", "DROP FUNCTION f"},
+	} {
+		conn.Do("BEGIN; " + c.define + "; SAVEPOINT s")
+		conn.Fails(pgerr.FeatureNotSupported, c.refused)
+		conn.Do("ROLLBACK TO s; " + c.allowed + "; ROLLBACK")
+	}
+}
+
+// Neither transaction sees what the other does, so the later one must fail.
+func TestANewTextConflictsWithAChangeToWhatItMeans(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	first, second := node.Connect(), node.Connect()
+	first.Do(slips)
+	for _, c := range [][2]string{
+		{"CREATE FUNCTION f() RETURNS text RETURN (a_slip()).city", "ALTER TABLE slip RENAME city TO town"},
+		{"ALTER TABLE slip RENAME payee TO paid", "CREATE VIEW v AS SELECT (a_slip()).payee"},
+		{"ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", "CREATE FUNCTION g() RETURNS bool RETURN (a_slip()).feels = 'sad'"},
+	} {
+		second.Do("BEGIN; " + c[1])
+		first.Do(c[0])
+		second.Fails(pgerr.SerializationFailure, "COMMIT")
+	}
+}

@@ -62,13 +62,14 @@ func TestAViewPassesASubquerysRowWithNullForANewColumn(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(usersAndOrders + `CREATE FUNCTION to_json(r users) RETURNS json LANGUAGE plpgsql AS 'BEGIN RETURN to_json(r::text); END';
-		CREATE VIEW a AS WITH s AS (SELECT * FROM users) SELECT to_json(s)::text AS whole FROM s;
+		CREATE VIEW a AS WITH s AS (SELECT * FROM users) SELECT public.to_json(s)::text AS whole FROM s;
 		CREATE VIEW b AS SELECT name_of(r => j) FROM (users JOIN (SELECT id FROM orders) o USING (id)) j;
 		CREATE MATERIALIZED VIEW kept AS SELECT name_of(s) FROM (SELECT * FROM users) s`)
 	conn.Do("ALTER TABLE users ADD age int DEFAULT 3")
+	conn.Do("ALTER TABLE users RENAME secret TO hidden")
 	conn.Do("REFRESH MATERIALIZED VIEW kept")
 	gives(t, conn, "SELECT * FROM a, b, kept", `"(1,ann,pw,)"|ann|ann`)
-	conn.Fails(pgerr.InvalidTextRepresentation, "SELECT name_of(s) FROM (SELECT id, name FROM users) s")
+	conn.Fails(pgerr.CannotCoerce, "SELECT name_of(s) FROM (SELECT id, name FROM users) s")
 }
 
 func TestAPartOfAFunctionsRowCanBeGroupedBy(t *testing.T) {
@@ -80,6 +81,8 @@ func TestAPartOfAFunctionsRowCanBeGroupedBy(t *testing.T) {
 	const joined = " FROM orders o LEFT JOIN users u ON u.id = o.buyer WHERE o.id = 1"
 	gives(t, conn, "SELECT (same(u)).name, count(*)"+joined+" GROUP BY (same(u)).name", "ann|1")
 	gives(t, conn, "SELECT to_json(same(u))::text"+joined+" GROUP BY to_json(same(u))::text", `{"id":1,"name":"ann","secret":"pw"}`)
+	gives(t, conn, "SELECT same(u) IS NULL, same(u) IS NOT NULL"+joined+" GROUP BY same(u) IS NULL, same(u) IS NOT NULL", "f|t")
+	gives(t, conn, "SELECT (same(u)).name, max((pair()).name)"+joined+" GROUP BY (same(u)).name", "ann|second")
 	conn.Fails(pgerr.GroupingError, "SELECT (same(u)).secret"+joined+" GROUP BY (same(u)).name")
 	gives(t, conn, "SELECT (pair()).name, (swapped()).name, to_json(pair()), to_json(swapped()), pair() IS NULL, pair() IS NOT NULL",
 		`second|first|{"n":1,"name":"second"}|{"name":"first","n":2}|f|t`)

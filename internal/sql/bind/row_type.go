@@ -87,6 +87,7 @@ func (b *Binder) resolveWithRows(overloads []*expr.Func, args []*expr.Expr) []*e
 		loose[i] = &expr.Func{Name: f.Name, Args: asText(f.Args), Variadic: f.Variadic}
 	}
 	if found := resolve(loose, asText(types)); len(found) == 1 && !hasTwin(loose, found[0]) {
+		b.NeedsLiterals = true // a parameter that stands for a literal has no such licence
 		return []*expr.Func{overloads[slices.Index(loose, found[0])]}
 	}
 	return best
@@ -139,6 +140,8 @@ func (b *Binder) toRow(e *expr.Expr, table catalog.TableID, place expr.Coercion)
 		}
 		if isSpelled = err == nil; isSpelled {
 			place = expr.Implicit // even a cast does not cut a field that is too long
+			defer func(own func(int32, string, *expr.Expr)) { b.OnLiteral = own }(b.OnLiteral)
+			b.OnLiteral = nil // the fields are no literals of the text
 		}
 	case from.Is(datum.Unknown), from.IsString() && (place == expr.Explicit || takesAny):
 		return b.readRow(e, columns, place)
@@ -181,6 +184,7 @@ func (b *Binder) fillRow(row spelledRow, columns []Column, place expr.Coercion, 
 			if !b.takesAnyRow(value) {
 				return nil, cannotCast.WithDetail("Cannot cast type %s to %s in column %d.", value.Type.Base(), to.Base(), i+1)
 			}
+			b.NeedsLiterals = true
 			if value, err = b.coerce(value, textType, expr.Explicit); err == nil {
 				value, err = b.coerce(value, to.Base(), expr.Explicit)
 			}
