@@ -1,6 +1,6 @@
 # A new column broke a view that passes a subquery's row
 
-Status: current.
+Status: superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check of [3501](3501-a-new-column-broke-a-view-with-a-row-argument.md). After `ADD COLUMN`, a view with `WITH s AS (SELECT * FROM t) SELECT f(s) FROM s` gave 22P02 on every read, and so did `REFRESH`.

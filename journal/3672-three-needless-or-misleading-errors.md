@@ -1,6 +1,6 @@
 # Three needless or misleading errors
 
-Status: current.
+Status: superseded in part by [4350](4350-ddl-compares-what-a-text-means.md) and [4351](4351-a-row-has-the-type-of-its-fields-table.md). The backup's message is still open.
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check. None gives a wrong answer. All are open, with no test: there was no time to try a fix.

@@ -57,6 +57,9 @@ func TestAChangeThatWouldAlterAStoredTextIsRefused(t *testing.T) {
 	for _, c := range []struct{ define, refused, allowed string }{
 		{"CREATE VIEW v AS SELECT shown('(,bank,Rome,,)')", "DROP TYPE tag CASCADE", "ALTER TABLE slip RENAME city TO town"},
 		{"CREATE VIEW v AS SELECT * FROM all_slips()", "ALTER TABLE slip RENAME city TO town", "ALTER TABLE slip RENAME TO bill"},
+		{"CREATE VIEW v AS SELECT (a_slip()).*", "ALTER TABLE slip RENAME city TO town", "ALTER TABLE slip RENAME TO bill"},
+		{"CREATE FUNCTION f(r slip) RETURNS json RETURN (SELECT to_json(s) FROM (SELECT r.*) s)", "ALTER TABLE slip ADD extra int", "ALTER TABLE slip RENAME TO bill"},
+		{"CREATE FUNCTION f(r slip) RETURNS text RETURN upper(r.city)", `ALTER TABLE slip ALTER city TYPE text COLLATE "C"`, "ALTER TABLE slip DROP note"},
 		{"CREATE VIEW v AS SELECT city FROM all_slips()", "ALTER TABLE slip ALTER city TYPE int USING 7", "ALTER TABLE slip ADD extra int"},
 		{"CREATE FUNCTION f() RETURNS slip RETURN ROW(NULL, 'bank', 'Rome', NULL, 1)", "ALTER TABLE slip DROP note, ADD extra int", "ALTER TABLE slip RENAME note TO memo"},
 		{"CREATE FUNCTION f() RETURNS mood RETURN 'fine'", "ALTER TYPE mood RENAME VALUE 'fine' TO 'good'", "ALTER TYPE mood RENAME TO temper"},

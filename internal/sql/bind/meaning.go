@@ -20,9 +20,13 @@ type Meaning struct {
 // A Referent is one thing that a text means: a routine, an enum's value, or a column of a table.
 type Referent struct {
 	Object catalog.TableID
-	Slot   int        // of a column
-	Type   datum.Type // of a column
-	Name   string     // the stored form of an enum's value, or a name that is part of the meaning
+	// Name is the stored form of an enum's value, or the name of a column, if a star could pass that on.
+	Name string
+
+	// These describe a column.
+	Slot      int
+	Type      datum.Type
+	Collation string
 }
 
 // Add appends a referent.
@@ -32,18 +36,29 @@ func (m *Meaning) Add(r Referent) {
 	}
 }
 
-func columnReferent(origin expr.Origin, t datum.Type) Referent {
-	return Referent{Object: catalog.TableID(origin.Table), Slot: origin.Slot, Type: t}
+func referentOf(field Column) Referent {
+	return Referent{catalog.TableID(field.Origin.Table), field.Name, field.Origin.Slot, field.Type, field.Collation}
 }
 
-// addField lists a field that a text takes from a row or gives to one, unless the row belongs to no table.
-func (m *Meaning) addField(origin expr.Origin, t datum.Type) {
-	if origin.Table != 0 {
-		m.Add(columnReferent(origin, t))
+// addFields lists fields that a text takes from a row, unless the row belongs to no table.
+func (m *Meaning) addFields(fields ...Column) {
+	for i := 0; m != nil && i < len(fields); i++ {
+		if fields[i].Origin.Table != 0 {
+			m.Add(referentOf(fields[i]))
+		}
 	}
 }
 
-// Offer notes a column of a function in FROM. A star passes its name on, so that counts too.
+// addPlaces is addFields for fields whose names may change.
+func (m *Meaning) addPlaces(fields ...Column) {
+	for i := 0; m != nil && i < len(fields); i++ {
+		place := fields[i]
+		place.Name = ""
+		m.addFields(place)
+	}
+}
+
+// Offer notes a column of a function in FROM.
 func (m *Meaning) Offer(id int, field expr.Field) {
 	if m == nil || field.Origin.Table == 0 {
 		return
@@ -51,9 +66,7 @@ func (m *Meaning) Offer(id int, field expr.Field) {
 	if m.Offered == nil {
 		m.Offered = map[int]Referent{}
 	}
-	offered := columnReferent(field.Origin, field.Type)
-	offered.Name = field.Name
-	m.Offered[id] = offered
+	m.Offered[id] = referentOf(columnOf(field))
 }
 
 // EnterStored has the binder take what follows for another text, with its own pins, until leave is called.

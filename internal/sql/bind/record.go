@@ -48,7 +48,7 @@ func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	if position < 0 {
 		return nil, pgerr.New(pgerr.UndefinedColumn, "could not identify column %q in record data type", name)
 	}
-	b.Meaning.addField(fields[position].Origin, fields[position].Type)
+	b.Meaning.addFields(fields[position])
 	e, err := b.overRecord(record, "field_"+name, func(fields []Column) (*expr.Expr, error) { return fields[position].Expr(), nil })
 	if err != nil {
 		return nil, err

@@ -429,9 +429,13 @@ var ErrUnknownRecord = pgerr.New(pgerr.SyntaxError, `a column definition list is
 // ColumnsOf describes the fields of a record.
 func ColumnsOf(fields []expr.Field) (columns []Column) {
 	for _, field := range fields {
-		columns = append(columns, Column{Name: field.Name, Type: field.Type, Collation: field.Collation, Origin: field.Origin})
+		columns = append(columns, columnOf(field))
 	}
 	return columns
+}
+
+func columnOf(field expr.Field) Column {
+	return Column{Name: field.Name, Type: field.Type, Collation: field.Collation, Origin: field.Origin}
 }
 
 // maxInlined bounds the size of an inlined call, which nesting would multiply without end.

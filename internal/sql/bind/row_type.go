@@ -152,9 +152,8 @@ func (b *Binder) toRow(e *expr.Expr, table catalog.TableID, place expr.Coercion)
 	if row.isRelation && takesAny { // a stored subquery keeps its columns, and those that the table has gained are NULL
 		given = min(given, len(row.values))
 	}
-	for _, field := range slices.Concat(b.FieldsOf(e), columns[:given]) {
-		b.Meaning.addField(field.Origin, field.Type)
-	}
+	b.Meaning.addPlaces(b.FieldsOf(e)...)
+	b.Meaning.addPlaces(columns[:given]...)
 	switch {
 	case isSpelled && len(row.values) == given:
 		return b.fillRow(row, columns, place, cannotCast)

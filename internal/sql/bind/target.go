@@ -65,6 +65,7 @@ func (s clauseBinder) expand(star *pg.ColumnRef) (targets []Target, err error) {
 	relations := s.scope
 	if row, ok := s.rowVariable(star); ok {
 		relations = Scope{{Columns: s.fieldsAt(row)}}
+		s.Meaning.addFields(relations[0].Columns...)
 	} else if len(star.Fields) > 1 {
 		relations, err = s.qualified(star)
 	} else if len(relations) == 0 {

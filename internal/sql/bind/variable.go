@@ -150,7 +150,7 @@ func (b *Binder) variable(p place) (*expr.Expr, error) {
 	if at < 0 {
 		return nil, ErrNoField(p.Name, p.rest[0])
 	}
-	b.Meaning.addField(p.Fields[at].Origin, p.Fields[at].Type)
+	b.Meaning.addPlaces(columnOf(p.Fields[at])) // a trigger's condition follows a rename
 	return b.fieldAt(p, at), nil
 }
 

@@ -148,7 +148,10 @@ func checkMeaning(old, next *Context, holder *catalog.Table, was storedText, wit
 }
 
 func isSameReferent(was, is bind.Referent) bool {
-	return was.Object == is.Object && was.Slot == is.Slot && was.Name == is.Name && KeepsValues(was.Type, is.Type)
+	if KeepsValues(was.Type, is.Type) {
+		was.Type = is.Type
+	}
+	return was == is
 }
 
 func (c *Context) meaningOf(holder *catalog.Table, text storedText, withNames bool) (_ []bind.Referent, err error) {
@@ -199,7 +202,7 @@ func (c *Context) touchMeant(meaning *bind.Meaning) {
 func (c *Context) changedObjects() map[catalog.TableID]bool {
 	before := c.before
 	sameColumn := func(a, b catalog.Column) bool {
-		return a.Name == b.Name && a.Type == b.Type && a.Hidden == b.Hidden
+		return a.Name == b.Name && a.Type == b.Type && a.Collation == b.Collation && a.Hidden == b.Hidden
 	}
 	changed, ids := map[catalog.TableID]bool{}, c.Edit.Touched()
 	if c.Alteration != nil {
