@@ -36,7 +36,7 @@ func TestTheRowsInAnEarlierReleasesTextsKeepTheirMeaning(t *testing.T) {
 	conn.Do("ALTER TABLE watched ADD note text")
 	expect(t, conn, "UPDATE watched SET note = 'new' RETURNING n", "1")
 
-	options := backup.Options{DSNs: c.DSNs(), Dir: t.TempDir(), RetryTimeout: time.Minute, Progress: io.Discard}
+	options := backup.Options{DSNs: c.DSNs(), Dir: t.TempDir(), RetryTimeout: time.Minute, ResumeFor: time.Minute, Progress: io.Discard}
 	must(backup.Backup(t.Context(), options))
 	conn.Do("DROP TABLE a, b, texts, watched CASCADE; DROP FUNCTION counts")
 	must(backup.Restore(t.Context(), options))
