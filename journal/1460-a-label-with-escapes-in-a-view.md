@@ -1,6 +1,6 @@
 # `RENAME VALUE` finds a label in a view however it is spelled
 
-Status: current.
+Status: superseded by [4350](4350-ddl-compares-what-a-text-means.md).
 
 **How it showed.** An independent check renamed the label `a\b` under a view with `v = 'a\b'`. The view then failed, and gave the wrong rows once another label had taken that name.
 

@@ -1,6 +1,6 @@
 # `RENAME VALUE` finds a label in an older view that does not list its enum
 
-Status: current.
+Status: superseded by [4350](4350-ddl-compares-what-a-text-means.md).
 
 **How it showed.** An independent check made a view with `EXISTS (SELECT v = 'a')` under `2f7de1f`, upgraded, and renamed `a`. The view got 22P02, and so did the restore of a backup that had succeeded.
 

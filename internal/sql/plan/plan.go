@@ -107,7 +107,7 @@ const LocksRows = logical.LocksRows
 type Options struct {
 	NoSeqScan, NoIndexScan, NoIndexOnlyScan bool
 	Path                                    catalog.Path
-	ForwardReferences                       bool // a view's literal may name what does not exist yet, as in a restore
+	ForwardReferences                       bool // a dump is being loaded: a view's literal may name what does not exist yet
 	Styles                                  datum.Styles
 	Zone                                    *time.Location
 	// Now, unless it is nil, is when a literal such as 'now' is read. Otherwise that is left to each execution.

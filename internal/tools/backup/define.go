@@ -130,10 +130,9 @@ func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
 	exists := func(err error) bool {
 		return hasCode(err, pgerr.DuplicateTable) || hasCode(err, pgerr.DuplicateObject) || hasCode(err, pgerr.DuplicateDatabase)
 	}
-	if d.Kind == "view" { // its literals may name a later view, or in an earlier release nothing
-		if _, err := conn.Exec(ctx, "SET check_function_bodies = off"); err != nil {
-			return err
-		}
+	// A view's literals may name a later view. An earlier release's texts may name nothing, or pass any row for a table's.
+	if _, err := conn.Exec(ctx, "SET check_function_bodies = off"); err != nil {
+		return err
 	}
 	prefix := entering.FindString(d.Statement)
 	call := setvalCall.FindStringSubmatch(d.Statement[len(prefix):])
