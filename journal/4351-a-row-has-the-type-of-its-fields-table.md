@@ -28,8 +28,10 @@ The plan cache's key has each field's table, since one statement can meet a `rec
 - The plan named only literals and `ROW(...)`. PostgreSQL also converts a subquery's row, but not a `record` variable, nor a function's `OUT` parameters: both get 42846.
 - We expected a user's `to_json(t)` to win a call with a subquery's row, as it had. PostgreSQL gives 42725, and now so do we.
 - `f('(1,2)'::text)` still passed for a row, because the plan cache turns literals into parameters. A plan that relies on a parameter's licence now needs its literals.
+- The alias of a function in `FROM` stood for its only column, even if that was a table's. It is now the row. And a cast of text to a row cut a field that was too long, where PostgreSQL gives 22001.
 - A restore refused an old `RETURN` body, since it turned `check_function_bodies` off only for views. The test of an upgrade found that.
 
 **Left.** A dump has no cast on a literal, a NULL or a subquery's row that a definition passes for a table's row, since a view cannot name such a type. So a later overload for text takes that literal once the dump is loaded, and PostgreSQL refuses a subquery's row that has become too short. A restore hides later overloads, and fills the row up.
+A procedure whose only output is a row gets 42804, as it did before: `emitValue` takes that row for the whole result.
 
-**Tests.** `TestRowsChooseOverloadsAsInPostgres` compares 63 ways to come by a row under 9 sets of overloads. `TestTheRowsInAnEarlierReleasesTextsKeepTheirMeaning` upgrades and restores.
+**Tests.** `TestRowsChooseOverloadsAsInPostgres` compares 65 ways to come by a row under 9 sets of overloads. `TestTheRowsInAnEarlierReleasesTextsKeepTheirMeaning` upgrades and restores.

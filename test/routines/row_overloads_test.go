@@ -16,6 +16,7 @@ func TestRowsChooseOverloadsAsInPostgres(t *testing.T) {
 		INSERT INTO a VALUES (1, 2); INSERT INTO b VALUES (3, 4); CREATE VIEW v AS TABLE a; CREATE TABLE log (said text);
 		CREATE FUNCTION an_a() RETURNS a LANGUAGE sql AS 'TABLE a'; CREATE FUNCTION a_b() RETURNS b LANGUAGE sql AS 'TABLE b';
 		CREATE FUNCTION all_b() RETURNS SETOF b LANGUAGE sql AS 'TABLE b'; CREATE VIEW holds AS SELECT a_b() AS r;
+		CREATE TYPE one AS (s varchar(2)); CREATE FUNCTION ones() RETURNS SETOF one LANGUAGE sql AS $$SELECT 'ab'::varchar(2)$$;
 		CREATE FUNCTION outs(OUT x int, OUT y int) LANGUAGE sql AS 'SELECT 5, 6';
 		CREATE FUNCTION nests(OUT n int, OUT r b) LANGUAGE sql AS 'SELECT 5, a_b()'`)
 	var statements []string
@@ -29,6 +30,7 @@ func TestRowsChooseOverloadsAsInPostgres(t *testing.T) {
 		"@(CASE WHEN true THEN an_a() END)", "@(ROW(1, 2))", "@(ROW('1', NULL))", "@(ROW(1))", "@(ROW(1, 2, 3))", "@(ROW(1.5, 2))",
 		"@(ROW(1.5, 2)::a)", "@(ROW(1, 2)::c)", "@('(1,2)')", "@('(1)')", "@('(1,2)'::text)", "@('(1,2)'::text::b)", "@(NULL)",
 		"@(NULL::b)", "@(a_b()::text)", "@(a_b()::a)", "@(a::a) FROM a", "@(b::a) FROM b", "@(s::a) FROM (TABLE b) s", "@(7)",
+		"@(t) FROM ones() t", "@(('(abc)'::text::one).s::text)",
 	} {
 		statements = append(statements, "SELECT "+query)
 	}
@@ -52,7 +54,7 @@ func TestRowsChooseOverloadsAsInPostgres(t *testing.T) {
 		"CREATE VIEW w AS SELECT @(a_b())::text; TABLE w",
 		`CREATE FUNCTION p() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log VALUES (@(NEW)); RETURN NEW; END$$;
 		 CREATE TRIGGER g BEFORE UPDATE ON b FOR EACH ROW EXECUTE FUNCTION p(); UPDATE b SET x = 9; TABLE log`)
-	for _, overloads := range []string{"f a", "f b", "f text", "f a b", "f b text", "f a v c int", "f b varchar", "to_jsonb a", "to_jsonb b"} {
+	for _, overloads := range []string{"f a", "f b", "f text", "f a b", "f b text", "f a v c int", "f one varchar", "to_jsonb a", "to_jsonb b"} {
 		name, types, _ := strings.Cut(overloads, " ")
 		both.do("SAVEPOINT overloads")
 		for _, taken := range strings.Fields(types) {

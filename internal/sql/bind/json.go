@@ -141,7 +141,7 @@ func (s clauseBinder) wholeRow(ref *pg.ColumnRef) Relation {
 		}
 	}
 	for scope := range s.scopes {
-		if i := scope.Find(name); i >= 0 && scope[i].Forbidden == nil && !scope[i].Scalar {
+		if i := scope.Find(name); i >= 0 && scope[i].Forbidden == nil && (!scope[i].Scalar || scope[i].Of != 0) {
 			s.HasStar = true
 			return scope[i]
 		} else if i >= 0 {

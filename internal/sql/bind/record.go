@@ -61,7 +61,9 @@ func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []
 	fields := slices.Clone(b.FieldsOf(record))
 	for i := 0; i < len(fields) && err == nil; i++ {
 		text := b.noteRecord(expr.NewColumn(i, textType), b.FieldsOf(fields[i].Merged)) // it is no column of the query
-		fields[i].Merged, err = b.coerce(text, fields[i].Type, expr.Explicit)
+		if text, err = b.coerce(text, fields[i].Type.Base(), expr.Explicit); err == nil {
+			fields[i].Merged, err = b.coerce(text, fields[i].Type, expr.Implicit) // which cuts no string
+		}
 	}
 	if err = cmp.Or(err, b.Meter.Step(len(fields)*bindWork), b.Meter.Reserve(4*len(fields)*nodeBytes)); err != nil {
 		return nil, err

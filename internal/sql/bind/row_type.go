@@ -63,8 +63,11 @@ func (b *Binder) nameOf(e *expr.Expr) string {
 // takesAnyRow reports whether e passes for a row of any table, if it is text or a row. Besides a stored text, that holds of
 // a client's parameter, because a client is told that a row is text.
 func (b *Binder) takesAnyRow(e *expr.Expr) bool {
-	return b.Pins.isStored || b.LoadsDump || e.Op == expr.Param && b.Variables == nil
+	return b.mayBeOld() || e.Op == expr.Param && b.Variables == nil
 }
+
+// mayBeOld reports whether an earlier release may have accepted the text.
+func (b *Binder) mayBeOld() bool { return b.Pins.isStored || b.LoadsDump }
 
 // resolveWithRows is resolve for the overloads of a routine, whose arguments and parameters may be rows.
 func (b *Binder) resolveWithRows(overloads []*expr.Func, args []*expr.Expr) []*expr.Func {

@@ -32,7 +32,7 @@ type Relation struct {
 	Joined bool
 	// Nullable says that an outer join may extend the relation with NULLs.
 	Nullable bool
-	// Scalar says that it is a function with one column, for which the relation's name also stands.
+	// Scalar says that it is a function with one column, for which the relation's name also stands, unless it has Of.
 	Scalar bool
 	// Forbidden, if it is set, says why the relation may not be referred to from here.
 	Forbidden error
@@ -167,7 +167,7 @@ func (s clauseBinder) column(ref *pg.ColumnRef) (*expr.Expr, error) {
 		namesRelation = namesRelation || scope.Find(name) >= 0
 	}
 	for scope := range s.scopes {
-		if i := scope.Find(name); i >= 0 && scope[i].Scalar {
+		if i := scope.Find(name); i >= 0 && scope[i].Scalar && (scope[i].Of == 0 || s.mayBeOld()) {
 			return scope[i].Columns[0].Expr(), scope[i].Forbidden
 		}
 	}
