@@ -176,7 +176,8 @@ func (h heldText) meet(t *testing.T, both twoServers, sequence ...int) {
 		if got != want && !isDropped {
 			t.Errorf("%s\ngives %s, and not %s", history, got, want)
 		}
-		if before = want; got != want || !isFollowed {
+		before = want
+		if got != want || !isFollowed {
 			return
 		}
 	}

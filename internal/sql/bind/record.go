@@ -225,7 +225,8 @@ func (s clauseBinder) recordOr(n *pg.Node) (_ *expr.Expr, err error) {
 			own, _ = RowFields(s.Routines.Schema, relation.Of) // none, if the statement is making the table
 		}
 		for i := range fields {
-			if row.values = append(row.values, fields[i].Expr()); i < len(own) {
+			row.values = append(row.values, fields[i].Expr())
+			if i < len(own) {
 				fields[i].Name, fields[i].Origin = own[i].Name, own[i].Origin
 			}
 		}

@@ -330,15 +330,15 @@ func (b *Binder) complete(c candidate, f *expr.Func, args []*expr.Expr, location
 }
 
 // RowFields returns those of a row of a table or a view.
-func RowFields(schema *catalog.Schema, id catalog.TableID) (fields []expr.Field, _ error) {
+func RowFields(schema *catalog.Schema, id catalog.TableID) ([]expr.Field, error) {
 	t := schema.ObjectByID(id)
 	if t == nil {
 		return nil, pgerr.New(pgerr.UndefinedObject, "the type of a function's rows no longer exists")
 	}
-	if fields = FieldsOfTable(t); len(fields) == 0 {
-		return nil, nil
+	if fields := FieldsOfTable(t); len(fields) > 0 {
+		return fields, nil
 	}
-	return fields, nil
+	return nil, nil
 }
 
 // FieldsOfTable is RowFields for a definition.
