@@ -279,6 +279,8 @@ This page is generated. [README.md](README.md) says how.
 | [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
 | [2469](2469-restored-calls-keep-their-routines.md) | A restored polymorphic call could be redirected | current |
 | [2470](2470-a-copied-default-lost-its-sequence.md) | A copied default lost its sequence | current |
+| [4350](4350-ddl-compares-what-a-text-means.md) | DDL compares what a stored text means before and after | current |
+| [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
 
@@ -837,12 +839,12 @@ This page is generated. [README.md](README.md) says how.
 | [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads | current |
 | [1454](1454-a-dead-sessions-job-lock-gave-a-false-deadlock.md) | A dead session's job lock gave a false deadlock | current |
 | [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads | current |
-| [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled | current |
+| [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 | [1461](1461-an-empty-label.md) | `ALTER TYPE` can refer to the empty label | current |
 | [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown | current |
 | [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by | current |
 | [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads | current |
-| [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum | current |
+| [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 | [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key | superseded in part by [1501](1501-the-binder-finds-a-views-keys.md). Of the open case at the end, collations have since been [fixed](2042-a-pattern-carries-its-collation.md) |
 | [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed | current |
 | [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` | superseded by [1500](1500-a-view-follows-a-regtype.md) |
@@ -1071,7 +1073,7 @@ This page is generated. [README.md](README.md) says how.
 | [3070](3070-a-stable-call-saw-its-expressions-writes.md) | A STABLE call saw the writes of its own expression | current |
 | [3071](3071-variables-lost-their-collation.md) | Variables lost COLLATE "C" | current |
 | [3072](3072-tg-argv-began-at-1.md) | TG_ARGV began at 1 after an operation | current |
-| [3073](3073-a-stored-row-went-by-position.md) | A stored ROW went by position after its table had changed | current |
+| [3073](3073-a-stored-row-went-by-position.md) | A stored ROW went by position after its table had changed | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 | [3074](3074-a-refresh-showed-its-view-empty.md) | A function found a materialized view empty during its REFRESH | current |
 | [3075](3075-an-unneeded-subquery-ran-a-function.md) | An unneeded subquery ran a writing function | current |
 | [3076](3076-an-overload-of-an-aggregate.md) | An overload of an aggregate was passed over | current |
@@ -1140,7 +1142,7 @@ This page is generated. [README.md](README.md) says how.
 | [3331](3331-a-moved-column-cost-a-join-its-key.md) | A moved column cost a join its key | current |
 | [3332](3332-a-handler-ended-an-error-of-an-outdated-row.md) | A handler ended the error of an outdated row | current |
 | [3333](3333-a-replaced-routing-trigger-lost-rows.md) | A replaced trigger that routes rows lost them | current |
-| [3334](3334-a-function-took-another-tables-row.md) | A function took another table's row | current |
+| [3334](3334-a-function-took-another-tables-row.md) | A function took another table's row | superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md) |
 | [3335](3335-others-cannot-tell-bad-input-from-a-limit.md) | OTHERS cannot tell all bad input from our limits | current |
 | [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
 | [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
@@ -1213,7 +1215,7 @@ This page is generated. [README.md](README.md) says how.
 | [3582](3582-a-dump-had-bare-trigram-names.md) | A dump had the bare names of pg_trgm | current |
 | [3583](3583-an-import-failed-a-check-of-another-zone.md) | An import failed a check that was met in another zone | current |
 | [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |
-| [3600](3600-a-new-column-broke-a-subquerys-row.md) | A new column broke a view that passes a subquery's row | current |
+| [3600](3600-a-new-column-broke-a-subquerys-row.md) | A new column broke a view that passes a subquery's row | superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md) |
 | [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
 | [3602](3602-a-field-could-not-be-grouped-by.md) | A field of a function's row could not be grouped by | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
@@ -1226,6 +1228,6 @@ This page is generated. [README.md](README.md) says how.
 | [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
 | [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | current |
 | [3663](3663-two-more-corners-of-trigrams.md) | Two more corners of trigrams | current |
-| [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | current |
-| [3671](3671-a-dropped-column-shifted-a-views-row.md) | A dropped column shifted a view's row | current |
-| [3672](3672-three-needless-or-misleading-errors.md) | Three needless or misleading errors | current |
+| [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
+| [3671](3671-a-dropped-column-shifted-a-views-row.md) | A dropped column shifted a view's row | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
+| [3672](3672-three-needless-or-misleading-errors.md) | Three needless or misleading errors | superseded in part by [4350](4350-ddl-compares-what-a-text-means.md) and [4351](4351-a-row-has-the-type-of-its-fields-table.md). The backup's message is still open |
