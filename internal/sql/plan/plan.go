@@ -107,7 +107,7 @@ const LocksRows = logical.LocksRows
 type Options struct {
 	NoSeqScan, NoIndexScan, NoIndexOnlyScan bool
 	Path                                    catalog.Path
-	ForwardReferences                       bool // a view's literal may name what does not exist yet, as in a restore
+	ForwardReferences                       bool // a dump is being loaded: a view's literal may name what does not exist yet
 	ImpliedExtensions                       bool // every extension counts as created, as it did before wire.V7
 	Styles                                  datum.Styles
 	Zone                                    *time.Location

@@ -142,7 +142,7 @@ func (k Kind) ArrayType() Type { return Type{Kind: k, Array: true} }
 type Type struct {
 	Kind  Kind
 	Array bool      // a one-dimensional array of Kind
-	Mod   int32     // the modifier, as set by WithModifier; zero if there is none
+	Mod   int32     // the modifier, as set by WithModifier; zero if there is none. For a Record, its table
 	Enum  *EnumType `json:",omitzero"` // set if Kind is Enum
 }
 
@@ -180,7 +180,12 @@ func (t Type) Size() int16 {
 }
 
 // Base returns t without its modifier.
-func (t Type) Base() Type { return Type{Kind: t.Kind, Array: t.Array, Enum: t.Enum} }
+func (t Type) Base() Type {
+	if t.Kind != Record {
+		t.Mod = 0
+	}
+	return t
+}
 
 // Elem returns the type of an array's elements.
 func (t Type) Elem() Type {
@@ -222,7 +227,7 @@ func (t Type) IsString() bool {
 func (t Type) CatalogName() string {
 	name := t.Kind.String()
 	switch {
-	case t.IsVector():
+	case t.IsVector(), t.Kind == Record:
 		return t.String()
 	case t.Enum != nil:
 		name = pgnames.EnumPrefix + strconv.Itoa(int(t.Enum.ID))
@@ -244,6 +249,8 @@ func (t Type) String() string {
 		}
 	case t.IsVector():
 		return vectors[t].name
+	case t.Kind == Record:
+		name = "record"
 	case t.Mod == 0 || t.ZeroBased():
 	case t.Kind == Numeric:
 		precision, scale := t.precisionAndScale()
