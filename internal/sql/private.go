@@ -310,7 +310,7 @@ func (s *Session) ddlEnv(ctx context.Context) *expr.Env {
 func (s *Session) ddlContext(env *expr.Env, edit *catalog.Edit, notice func(*pgerr.Error)) *ddl.Context {
 	return &ddl.Context{
 		Edit: edit, Env: env, Options: s.settings.Planner, User: s.variables.user, Notice: notice, System: s.engine.system, Sequences: s.engine.Sequences,
-		Temporary: s.claimTemporary, RecordTurn: s.engine.RecordTurn,
+		Temporary: s.claimTemporary,
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/tools/backup"
-	"ledgerline/internal/tools/knownbug"
 )
 
 func TestAMomentBeforeASequenceTurnsHasItAsItWas(t *testing.T) {
@@ -24,7 +23,7 @@ func TestAMomentBeforeASequenceTurnsHasItAsItWas(t *testing.T) {
 	expect(t, conn, "SELECT nextval('wraps') > 50, nextval('turns') > 50, nextval('t_id_seq') > 50", "t|t|t")
 }
 
-func TestKnownBugAMomentBeforeATurnCommitsRepeatsValues(t *testing.T) {
+func TestAMomentBeforeATurnCommitsRepeatsNoValue(t *testing.T) {
 	t.Parallel()
 	node, conn, chain := startChain(t, "CREATE SEQUENCE s; CREATE TABLE t (id bigint)")
 	block := node.Connect()
@@ -36,9 +35,5 @@ func TestKnownBugAMomentBeforeATurnCommitsRepeatsValues(t *testing.T) {
 	must(backup.Backup(t.Context(), chain))
 	conn.Do("DROP TABLE t; DROP SEQUENCE s")
 	restoreWhole(t, chain)
-	var bug error
-	if next := conn.Int("SELECT nextval('s')"); next <= 50 {
-		bug = fmt.Errorf("the rows have 1 to 50, and nextval gives %d", next)
-	}
-	knownbug.Expect(t, bug)
+	expect(t, conn, "SELECT nextval('s') > 50", "t")
 }

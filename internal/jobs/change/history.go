@@ -58,14 +58,39 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	if len(records) == 0 || p.Plane.Version() < wire.V6 {
 		return nil
 	}
-	err := history.Store(records, func(ops ...clientv3.Op) error {
-		_, err := p.write(ctx, []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}, ops...)
-		return err
-	})
+	err := history.Store(records, p.whileCurrent(ctx))
 	if err != nil {
 		return err
 	}
 	err = p.Clock.WaitPast(ctx, now)
 	fault.Reach("change.history-recorded")
 	return err
+}
+
+// recordFormers keeps what a restore needs of the moments before an edit. It reads the counters once the records' time
+// has passed, so they are beyond every value that has committed by then.
+func (p *publisher) recordFormers(ctx context.Context, edit *catalog.Edit, now base.Timestamp) error {
+	formers, sequences := edit.Formers(p.schema, now), edit.Redirected(p.schema)
+	if len(formers)+len(sequences) == 0 {
+		return nil
+	}
+	if err := p.Clock.WaitPast(ctx, now); err != nil {
+		return err
+	}
+	positions, err := catalog.Positions(ctx, p.Plane, sequences)
+	if err != nil {
+		return err
+	}
+	for _, position := range positions {
+		formers = append(formers, catalog.Former{At: now, Counter: &position})
+	}
+	return history.Store(formers, p.whileCurrent(ctx))
+}
+
+// whileCurrent returns a function that commits writes, unless another version has been published.
+func (p *publisher) whileCurrent(ctx context.Context) func(...clientv3.Op) error {
+	return func(ops ...clientv3.Op) error {
+		_, err := p.write(ctx, []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}, ops...)
+		return err
+	}
 }

@@ -158,9 +158,9 @@ func (o *owner) indexGC(ctx context.Context) {
 }
 
 func (o *owner) trimDefinitions(ctx context.Context, safePoint base.Timestamp) error {
-	expired, err := history.HasExpired(ctx, o.Plane, safePoint)
-	if expired {
-		_, err = o.write(ctx, nil, history.Trim(safePoint))
+	expired, err := history.Expired(ctx, o.Plane, safePoint)
+	if len(expired) > 0 {
+		_, err = o.write(ctx, nil, expired...)
 	}
 	return err
 }

@@ -182,6 +182,9 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 		if v := p.Plane.Version(); p.schema.IsFirst() && v < edit.Schema().Revision() {
 			edit.SetRevision(v) // an older release has founded the cluster
 		}
+		if err := p.recordFormers(ctx, edit, now.Latest); err != nil {
+			return moved, err
+		}
 		if err := p.recordHistory(ctx, edit, pending, now.Latest); err != nil {
 			return moved, err
 		}

@@ -14,7 +14,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
@@ -93,6 +95,8 @@ type block struct {
 	serial     uint64 // changes whenever those do
 	size       int64
 	reservedAt time.Time
+
+	cycleRecords *rate.Limiter // see counter_position.go
 
 	sequence *Sequence // the definition that it was reserved under
 	epoch    uint64
@@ -234,7 +238,7 @@ func (s *Sequences) refill(ctx context.Context, sequence *Sequence, b *block, wa
 	}
 	wanted = min(max(wanted, minBlock), maxBlock)
 	var first, size int64
-	c, err := s.update(ctx, sequence, func(c *counter) (err error) {
+	c, err := s.update(ctx, sequence, b, sequence.Cycle && b.mayRecordCycle(), func(c *counter) (err error) {
 		first = c.Last
 		if c.Called {
 			first, err = sequence.after(c.Last)
@@ -264,17 +268,28 @@ func (s *Sequences) read(ctx context.Context, sequence *Sequence) (c counter, re
 }
 
 // update changes a counter atomically, and returns its new value. It may call change several times.
-func (s *Sequences) update(ctx context.Context, sequence *Sequence, change func(*counter) error) (counter, error) {
+// If records is set, the same transaction stores the counter's former position, less what is left of the node's block.
+func (s *Sequences) update(ctx context.Context, sequence *Sequence, b *block, records bool, change func(*counter) error) (c counter, err error) {
+	var at base.Timestamp
+	if records {
+		if at, err = s.passedTime(ctx); err != nil {
+			return c, err
+		}
+	}
 	key := sequence.ID.key()
 	c, revision, err := s.read(ctx, sequence)
 	for err == nil {
+		former := Former{At: at, Counter: &Position{sequence.ID, s.lastUsed(c, b), c.Called, revision}}
 		if err := change(&c); err != nil {
 			return c, err
 		}
 		value, _ := json.Marshal(c) // it has only plain fields
+		writes := []clientv3.Op{clientv3.OpPut(key, string(value))}
+		if records {
+			writes = append(writes, putRecord(former.Key(), former))
+		}
 		var reply *clientv3.TxnResponse
-		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).
-			If(unchanged(key, revision)).Then(clientv3.OpPut(key, string(value))).Else(clientv3.OpGet(key)).Commit)
+		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).If(unchanged(key, revision)).Then(writes...).Else(clientv3.OpGet(key)).Commit)
 		if err != nil || reply.Succeeded {
 			break
 		}
@@ -338,15 +353,15 @@ func (s *Sequences) answer(ctx context.Context, r *counterRequest, b *block) (re
 		reply.Values.First, reply.Called = s.lastUsed(c, b), c.Called
 	case releaseBlock:
 		defer b.empty()
-		c, err = s.update(ctx, sequence, func(c *counter) error {
+		c, err = s.update(ctx, sequence, b, false, func(c *counter) error {
 			c.Last = s.lastUsed(*c, b)
 			return nil
 		})
 		reply.Values.First = c.Last
 	case setLast:
-		b.empty()
+		defer b.empty()
 		reply.Values.Count = b.lent
-		_, err = s.update(ctx, sequence, func(c *counter) error {
+		_, err = s.update(ctx, sequence, b, true, func(c *counter) error {
 			switch {
 			case c.Epoch == r.Epoch: // the write has been made, and only its reply was lost
 			case cmp.Or(c.Holder, s.holder) != s.holder:

@@ -14,10 +14,10 @@ import (
 type Edit struct {
 	next    *Schema
 	changed []TableID
-	drops   []Name   // the names whose record of a drop has changed
-	roles   []string // the names of those that have changed
-	head    bool     // the reservations have changed
-	setval  *Setval
+	drops   []Name                 // the names whose record of a drop has changed
+	roles   []string               // the names of those that have changed
+	head    bool                   // the reservations have changed
+	setvals map[SequenceID]*Setval // one version can carry those of several jobs
 
 	// These are set in the edit of a private schema.
 	ids     func() (uint32, error)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,8 +57,8 @@ func (e *Edit) Ops() ([]clientv3.Op, error) {
 		return nil, err
 	}
 	ops := []clientv3.Op{clientv3.OpPut(headKey, string(value))}
-	if e.setval != nil {
-		ops = append(ops, e.setval.write())
+	for _, id := range slices.Sorted(maps.Keys(e.setvals)) {
+		ops = append(ops, e.setvals[id].write())
 	}
 	for _, name := range slices.Compact(slices.SortedFunc(slices.Values(e.drops), Name.Compare)) {
 		if at, ok := e.next.drops[name]; ok {

@@ -295,6 +295,9 @@ func (t *Table) DetachSequence(slot int) *Table {
 func (e *Edit) Setval(v *Setval) {
 	e.next.setvals, e.head = e.next.setvals+1, true
 	if e.next.HasCounter(v.Sequence) {
-		e.setval = v
+		if e.setvals == nil {
+			e.setvals = map[SequenceID]*Setval{}
+		}
+		e.setvals[v.Sequence] = v
 	}
 }

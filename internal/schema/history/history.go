@@ -45,15 +45,14 @@ type Record struct {
 	// LostKeys marks a record that is no definition. It says only that Object's unique indexes held until At, or for the
 	// transaction that has dropped them, until some statement. The change feed orders updates by them.
 	LostKeys bool `json:",omitzero"`
-	// Setback is set in place of all that in the record of a setval (setback.go).
-	Setback *Setback `json:",omitempty"`
 	// Backup marks a record that says only that a backup has its snapshot at that time (backup.go).
 	Backup bool `json:",omitzero"`
 }
 
 func keysFrom(at base.Timestamp) string { return fmt.Sprintf("%s%020d/", prefix, at) }
 
-func (r Record) key() string {
+// Key returns the key of the record in etcd.
+func (r Record) Key() string {
 	key := fmt.Sprint(keysFrom(r.At), r.Object.ID)
 	if r.LostKeys {
 		key += "/keys"
@@ -62,7 +61,7 @@ func (r Record) key() string {
 }
 
 // Store stores records of the current definitions. write commits one transaction, on condition that they still are.
-func Store(records []Record, write func(...clientv3.Op) error) error {
+func Store[R interface{ Key() string }](records []R, write func(...clientv3.Op) error) error {
 	for len(records) > 0 {
 		var ops []clientv3.Op
 		for size := 0; len(records) > 0 && len(ops) < recordsAtOnce && size < bytesAtOnce; records = records[1:] {
@@ -70,7 +69,7 @@ func Store(records []Record, write func(...clientv3.Op) error) error {
 			if err != nil {
 				return err
 			}
-			ops, size = append(ops, clientv3.OpPut(records[0].key(), string(value))), size+len(value)
+			ops, size = append(ops, clientv3.OpPut(records[0].Key(), string(value))), size+len(value)
 		}
 		if err := write(ops...); err != nil {
 			return err
@@ -79,15 +78,18 @@ func Store(records []Record, write func(...clientv3.Op) error) error {
 	return nil
 }
 
-// Trim returns the write that deletes the records below the GC safe point.
-func Trim(safePoint base.Timestamp) clientv3.Op {
-	return clientv3.OpDelete(prefix, clientv3.WithRange(keysFrom(safePoint)))
-}
-
-// HasExpired reports whether Trim has anything to delete.
-func HasExpired(ctx context.Context, etcd clientv3.KV, safePoint base.Timestamp) (bool, error) {
-	reply, err := etcd.Get(ctx, prefix, clientv3.WithRange(keysFrom(safePoint)), clientv3.WithCountOnly())
-	return err == nil && reply.Count > 0, err
+// Expired returns the writes that delete the records below the GC safe point, if there are any.
+func Expired(ctx context.Context, etcd clientv3.KV, safePoint base.Timestamp) (deletions []clientv3.Op, err error) {
+	for _, keys := range [][2]string{{prefix, keysFrom(safePoint)}, {catalog.FormerPrefix, catalog.FormersFrom(safePoint)}} {
+		reply, err := etcd.Get(ctx, keys[0], clientv3.WithRange(keys[1]), clientv3.WithCountOnly())
+		if err != nil {
+			return nil, err
+		}
+		if reply.Count > 0 {
+			deletions = append(deletions, clientv3.OpDelete(keys[0], clientv3.WithRange(keys[1])))
+		}
+	}
+	return deletions, nil
 }
 
 // A Past is the catalog as of a time.
@@ -127,7 +129,7 @@ func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.
 
 // Unaltered returns the last time, from a given one on, that has nothing of a transaction which has outdated a definition.
 // That is 0 if there has been none. It is before the record's own time, at which a change feed has a table's new rows.
-// A change to a view does not count, and nor does one that leaves a scope its name, or a table its name, columns, checks, keys and sequences.
+// A change to a view does not count, and nor does one that leaves a scope its name, a sequence its name and counter, or a table its name, columns, checks, keys and sequences.
 // present must have been the newest version after any time that the caller goes on to rely on.
 func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (through base.Timestamp, err error) {
 	count := func(r Record) {
@@ -145,7 +147,7 @@ func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, s
 		follow(r.Object.ID, r)
 		switch {
 		case r.Object.View != nil || r.Object.Materialized != nil:
-		case r.Object.IsTable() || r.Object.Scope != nil:
+		case r.Object.IsTable() || r.Object.Scope != nil || r.Object.Sequence != nil:
 			tables[r.Object.ID] = r
 		default:
 			count(r)
@@ -253,7 +255,8 @@ func ShapesAt(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at
 	return shapes, err
 }
 
-func (r Record) isDefinition() bool { return r.Setback == nil && !r.LostKeys && !r.Backup }
+// isDefinition is also false for the record of a setval in format 6, which has no Object.
+func (r Record) isDefinition() bool { return r.Object != nil && !r.LostKeys }
 
 // scan shows visit the records of definitions from a time on, oldest first.
 func scan(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {
@@ -265,13 +268,18 @@ func scan(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit fun
 }
 
 func scanAll(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {
-	for from, more := keysFrom(since), true; more; {
+	return scanKeys(ctx, etcd, keysFrom(since), prefix, visit)
+}
+
+// scanKeys shows visit the records that have some prefix, from one key on.
+func scanKeys[R any](ctx context.Context, etcd clientv3.KV, from, prefix string, visit func(R)) error {
+	for more := true; more; {
 		reply, err := etcd.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(recordsAtOnce))
 		if err != nil {
 			return err
 		}
 		for _, kv := range reply.Kvs {
-			var r Record
+			var r R
 			if err := json.Unmarshal(kv.Value, &r); err != nil {
 				return fmt.Errorf("decoding %s: %w", kv.Key, err)
 			}

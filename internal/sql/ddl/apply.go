@@ -25,8 +25,6 @@ type Context struct {
 
 	System    *plan.System       // for a view's query
 	Sequences *catalog.Sequences // for ALTER SEQUENCE, which has to know the last value
-	// RecordTurn is called before a sequence begins to cycle or changes its direction.
-	RecordTurn func(*expr.Env, *catalog.Sequences, *catalog.Sequence) error
 	// The query of a CREATE TABLE AS may use parameters, or a routine's variables.
 	Parameters []datum.Type
 	Variables  *bind.Variables

@@ -140,7 +140,7 @@ func (a *alterer) setIdentity(slot int, command *pg.AlterTableCmd) error {
 	}
 	var err error
 	if column.Sequence.ID != 0 {
-		column.Sequence, err = a.alteredSequence(a.table, column.Sequence, options)
+		column.Sequence, err = a.alteredSequence(column.Sequence, options)
 	} else { // this statement has added it
 		err = a.setSequenceOptions(column.Sequence, options)
 	}

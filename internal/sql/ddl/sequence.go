@@ -174,7 +174,7 @@ func (c *Context) alterSequence(s *pg.AlterSeqStmt) error {
 		return c.skipIf(s.MissingOk, pgerr.UndefinedTable, err)
 	}
 	if len(s.Options) > 1 || optionNamed(s.Options, "owned_by") == nil {
-		altered, err := c.alteredSequence(found.Record, found.Sequence, s.Options)
+		altered, err := c.alteredSequence(found.Sequence, s.Options)
 		if err != nil {
 			return err
 		}
@@ -183,8 +183,8 @@ func (c *Context) alterSequence(s *pg.AlterSeqStmt) error {
 	return c.setOwner(found.FullName(), s.Options)
 }
 
-// alteredSequence returns a copy of a sequence with other options. It is stored in the record.
-func (c *Context) alteredSequence(record *catalog.Table, old *catalog.Sequence, options []*pg.Node) (*catalog.Sequence, error) {
+// alteredSequence returns a copy of a sequence with other options.
+func (c *Context) alteredSequence(old *catalog.Sequence, options []*pg.Node) (*catalog.Sequence, error) {
 	sequence := *old
 	if err := c.setSequenceOptions(&sequence, options); err != nil || sequence.ID != old.ID {
 		return &sequence, err
@@ -192,10 +192,6 @@ func (c *Context) alteredSequence(record *catalog.Table, old *catalog.Sequence, 
 	last, err := c.Sequences.Release(c.Env.Context, old)
 	if least, greatest := sequence.Limits(); err == nil && (last < least || last > greatest) {
 		err = invalidSequence("the sequence's last value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)", last, least, greatest)
-	}
-	turns := sequence.Cycle && !old.Cycle || sequence.Increment > 0 != (old.Increment > 0)
-	if err == nil && turns && !c.Schema().IsTemporary(record.Namespace) {
-		err = c.RecordTurn(c.Env, c.Sequences, old)
 	}
 	return &sequence, err
 }

@@ -2,7 +2,6 @@ package system
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/history"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -37,7 +37,16 @@ func (c Cluster) definitionsView(system *plan.System, sequences *catalog.Sequenc
 			if err := c.checkFitsRows(env); err != nil {
 				return nil, err
 			}
-			return listDefinitions(env.Context, schemaOf(env), system, sequences)
+			counters, err := c.countersAtSnapshot(env, sequences)
+			if err != nil {
+				return nil, err
+			}
+			var rows []row
+			all, err := listDefinitions(schemaOf(env), system, counters)
+			for _, d := range all {
+				rows = append(rows, d.row())
+			}
+			return rows, err
 		},
 	}
 }
@@ -61,9 +70,19 @@ func (c Cluster) checkFitsRows(env *expr.Env) error {
 	return c.Leases.AwaitEverywhere(env.Context, schema.Version)
 }
 
+// A definition is one of those statements.
+type definition struct {
+	kind, name, statement string
+	table                 *catalog.Table // if it is of the kind "table"
+}
+
+func (d definition) row() row {
+	return row{text(d.kind), text(d.name), text(d.statement), datum.NewBool(d.table != nil && d.table.Primary().Constraint)}
+}
+
 // definitions gathers those of one database.
 type definitions struct {
-	rows     []row
+	rows     []definition
 	schema   *catalog.Schema // with only that database
 	database *catalog.Table
 	apart    []catalog.NamedSequence // see addTables
@@ -73,7 +92,7 @@ type definitions struct {
 }
 
 // listDefinitions takes each step for all databases before the next, so that every table comes before any rows.
-func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.System, sequences *catalog.Sequences) (rows []row, err error) {
+func listDefinitions(schema *catalog.Schema, system *plan.System, counters history.Counters) (rows []definition, err error) {
 	var all []*definitions
 	for _, database := range schema.Members(catalog.Cluster) { // the main one is first
 		all = append(all, &definitions{schema: schema.Only(database).Lasting(""), database: database, hasRivals: hasRivals(schema, system)})
@@ -92,7 +111,8 @@ func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.S
 		d.addIndexes(ordinaryTables(d.schema)...)
 		d.addUnvalidated(d.schema)
 		d.addForeignKeys(d.schema)
-		err = cmp.Or(err, d.addSequences(ctx, d.schema, d.apart, sequences), d.addViews(system, d.schema))
+		d.addSequences(d.schema, d.apart, counters)
+		err = cmp.Or(err, d.addViews(system, d.schema))
 		d.addCircularRoutines()
 		d.addTriggers(d.schema)
 	})
@@ -129,7 +149,10 @@ func (d *definitions) add(kind string, name catalog.Name, format string, args ..
 		format = "SET LOCAL search_path = pg_catalog; " + format // they qualify all but what is built in
 	}
 	statement := catalog.Path{}.Entering(d.database.Name) + fmt.Sprintf(format, args...)
-	d.rows = append(d.rows, row{text(kind), text(listed), text(statement), datum.NewBool(kind == "table" && d.schema.Table(name).Primary().Constraint)})
+	d.rows = append(d.rows, definition{kind: kind, name: listed, statement: statement})
+	if kind == "table" {
+		d.rows[len(d.rows)-1].table = d.schema.Table(name)
+	}
 }
 
 func nameOfRole(role *catalog.Role) catalog.Name {
@@ -280,30 +303,29 @@ func ordinaryTables(schema *catalog.Schema) []*catalog.Table {
 	return slices.DeleteFunc(schema.Tables(), func(t *catalog.Table) bool { return t.Materialized != nil })
 }
 
-// addSequences reads the counters after the statement's snapshot, so they are beyond every value in it.
-func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, apart []catalog.NamedSequence, sequences *catalog.Sequences) error {
+func (d *definitions) addSequences(schema *catalog.Schema, apart []catalog.NamedSequence, counters history.Counters) {
 	for _, found := range apart {
 		if owner := found.Owner; owner != nil {
 			d.add("sequence", found.FullName(), "ALTER SEQUENCE %s OWNED BY %s.%s", schema.Qualified(found.FullName()), schema.Qualified(owner.FullName()), expr.QuoteIdentifier(owner.ColumnName(found.Slot)))
 		}
 	}
 	for _, found := range schema.Sequences() {
-		value, called, err := sequences.Last(ctx, found.Sequence)
-		if err != nil {
-			return err
-		}
-		if least, greatest := found.Limits(); value < least || value > greatest { // an earlier release has narrowed its type
-			value, called = min(max(value, least), greatest), true
-		}
-		name := literal(schema.Qualified(found.FullName()))
-		if found.InColumn() && found.Owner.Columns[found.Slot].Sequence.Name == "" { // it is of version 2, and its derived name need not be unique
-			name = fmt.Sprintf("pg_get_serial_sequence(%s, %s)", literal(schema.Qualified(found.Owner.FullName())), literal(found.Owner.ColumnName(found.Slot)))
-		}
-		if called || value != found.Start {
-			d.add("sequence", found.FullName(), "SELECT setval(%s, %d, %t)", name, value, called)
+		if position := counters[found.ID]; position.Called || position.Last != found.Start {
+			d.addCounter("sequence", found, position)
 		}
 	}
-	return nil
+}
+
+func (d *definitions) addCounter(kind string, found catalog.NamedSequence, position catalog.Position) {
+	value, called := position.Last, position.Called
+	if least, greatest := found.Limits(); value < least || value > greatest { // an earlier release has narrowed its type
+		value, called = min(max(value, least), greatest), true
+	}
+	name := literal(d.schema.Qualified(found.FullName()))
+	if found.InColumn() && found.Owner.Columns[found.Slot].Sequence.Name == "" { // it is of version 2, and its derived name need not be unique
+		name = fmt.Sprintf("pg_get_serial_sequence(%s, %s)", literal(d.schema.Qualified(found.Owner.FullName())), literal(found.Owner.ColumnName(found.Slot)))
+	}
+	d.add(kind, found.FullName(), "SELECT setval(%s, %d, %t)", name, value, called)
 }
 
 // addViews has the rows of materialized views computed again, as pg_dump does.

@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/syntax"
-	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
@@ -16,7 +15,7 @@ import (
 // addScopes makes a database and its namespaces. The main one keeps a public in any case, in which the restore marks its progress.
 func (d *definitions) addScopes() {
 	if d.database.ID != catalog.MainDatabase {
-		d.rows = append(d.rows, row{text("database"), text(d.database.Name), text("CREATE DATABASE " + d.schema.Written(d.database)), datum.NewBool(false)})
+		d.rows = append(d.rows, definition{kind: "database", name: d.database.Name, statement: "CREATE DATABASE " + d.schema.Written(d.database)})
 		if public := (catalog.Name{Namespace: d.database.ID, Local: catalog.PublicName}); !d.schema.Has(public) {
 			d.add("schema", public, "DROP SCHEMA IF EXISTS public")
 		}

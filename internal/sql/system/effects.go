@@ -14,7 +14,7 @@ var repeatable = []string{
 	"current_setting", "set_config", "set_limit", "pg_notify", "pg_sleep", "nextval", "currval", "lastval", "pg_blocking_pids", "pg_current_wal_lsn",
 	"ledgerline.layout", "ledgerline.shard_of", "ledgerline.timestamp_at", "ledgerline.wait_job",
 	"ledgerline.unaltered_through", "ledgerline.same_columns_since", "ledgerline.partial_commits_since",
-	"ledgerline.setbacks_since", "ledgerline.last_changes_since", "ledgerline.shape", "ledgerline.shapes_at", "ledgerline.has_backup",
+	"ledgerline.definition_changes_since", "ledgerline.last_changes_since", "ledgerline.shape", "ledgerline.shapes_at", "ledgerline.has_backup",
 }
 
 // noteEffects makes a function tell its session of its lasting effects. One that returns false has had none.

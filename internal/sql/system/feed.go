@@ -76,12 +76,9 @@ func (c Cluster) feedFunctions() []*expr.Func {
 		volatileFunction("ledgerline.partial_commits_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return asJSON(history.PartialCommits(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
-		volatileFunction("ledgerline.setbacks_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			present, err := c.Leases.Newest(env.Context)
-			if err != nil {
-				return datum.Null, err
-			}
-			return asJSON(history.Undoings(env.Context, c.Plane, present, base.Timestamp(args.At(0).Int())))
+		volatileFunction("ledgerline.definition_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			records, err := history.FormersSince(env.Context, c.Plane, base.Timestamp(args.At(0).Int()))
+			return asJSON(records.Changes(), err)
 		}, datum.Int8),
 		volatileFunction("ledgerline.last_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return asJSON(history.LastChanges(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
@@ -113,44 +110,4 @@ func (c Cluster) feedFunctions() []*expr.Func {
 func asJSON[T any](plain T, err error) (datum.Datum, error) {
 	encoded, _ := json.Marshal(plain) // it has only numbers and strings
 	return text(string(encoded)), err
-}
-
-// recordSetback keeps a sequence's value in the catalog's history, if setval is about to move it back.
-func (c Cluster) recordSetback(env *expr.Env, sequences *catalog.Sequences, found catalog.NamedSequence, to int64, toCalled bool) error {
-	schema := schemaOf(env)
-	if c.Plane.Version() < wire.V6 || found.Record == nil || schema.IsTemporary(found.Record.Namespace) {
-		return nil
-	}
-	last, called, err := sequences.Last(env.Context, found.Sequence)
-	if isBack := to != last && to < last == (found.Increment > 0) || to == last && called && !toCalled; err != nil || !isBack {
-		return err
-	}
-	hold, err := c.Leases.HoldCatalog(env.Context)
-	if err != nil {
-		return err
-	}
-	setback := history.Setback{At: hold.Now, Sequence: found.ID, Last: last, Called: called}
-	hold.Release()
-	return setback.Store(env.Context, c.Plane)
-}
-
-// RecordTurn keeps a sequence's value in the catalog's history, before an ALTER lets nextval move it back.
-// Others may be drawing, so the value is read only once the record's time has passed.
-func (c Cluster) RecordTurn(env *expr.Env, sequences *catalog.Sequences, sequence *catalog.Sequence) error {
-	if c.Plane.Version() < wire.V6 {
-		return nil
-	}
-	hold, err := c.Leases.HoldCatalog(env.Context)
-	if err != nil {
-		return err
-	}
-	setback := history.Setback{At: hold.Now, Sequence: sequence.ID}
-	hold.Release()
-	if err := c.Jobs.Clock.WaitPast(env.Context, setback.At); err != nil {
-		return err
-	}
-	if setback.Last, setback.Called, err = sequences.Last(env.Context, sequence); err != nil {
-		return err
-	}
-	return setback.Store(env.Context, c.Plane)
 }

@@ -138,9 +138,6 @@ func (c Cluster) setval(env *expr.Env, sequences *catalog.Sequences, found catal
 		jobs = jobs.Restricted()
 	}
 	sequences.GiveBack(&sessionOf(env).Drawn().Ahead)
-	if err := c.recordSetback(env, sequences, found, value, called); err != nil {
-		return err
-	}
 	err = sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return jobs.Setval(env.Context, found.Name, v) })
 	for _, id := range []catalog.SequenceID{asked, found.ID} {
 		switch drawn := sessionOf(env).Drawn(); {

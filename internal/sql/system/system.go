@@ -92,6 +92,8 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 		Sets:      byName(listeningChannels, c.checkIndex(), c.estimate(), c.duplicates(), withEffects(c.createSlot())),
 		Queries:   map[string]*logical.View{},
 	}
+	between := c.definitionsBetween(system)
+	system.Sets[between.Name] = between
 	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors, pgPreparedStatements,
 		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
 	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {

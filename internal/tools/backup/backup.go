@@ -23,6 +23,7 @@ import (
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -232,6 +233,10 @@ func (c *cluster) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest,
 	} else if err != nil {
 		return err
 	} else if err := conn.QueryRow(ctx, "SELECT ledgerline.losses()").Scan(&m.Losses); err != nil {
+		return err
+	}
+	const isRecorded = "SELECT coalesce(max(cluster_version), 0) >= $1 FROM ledgerline.nodes"
+	if err := conn.QueryRow(ctx, isRecorded, int(wire.V7)).Scan(&m.Recorded); err != nil && !inClass(err, badName) {
 		return err
 	}
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) (err error) {

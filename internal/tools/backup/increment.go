@@ -30,12 +30,18 @@ const changesFile = "changes.zst"
 var (
 	errLostWrites   = errors.New("the cluster has lost writes since the last backup")
 	errOtherHistory = errors.New("the cluster has no record of the last backup")
+	errUnrecorded   = errors.New("the cluster kept no former definitions at the last backup")
 )
 
 // extend adds to the chain in a place, which may be empty.
 func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (chain, error) {
 	if len(links) > 0 && links[0].Cluster != c.id {
 		return nil, fmt.Errorf("%s holds a backup of another cluster", root)
+	}
+	if len(links) > 0 && links[0].Format < format { // a release without increments reads no other manifest
+		if err := root.Write(ctx, manifestFile, place.Bytes(links[0].seal())); err != nil {
+			return nil, err
+		}
 	}
 	next := filesOfLink(root, len(links))
 	if _, unplanned := place.Read(ctx, next, planFile); len(links) > 0 && unplanned != nil {
@@ -50,6 +56,8 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 			fmt.Fprintln(c.Progress, "The last backup may have writes that the cluster has lost, so this one is full.")
 		case errors.Is(err, errOtherHistory):
 			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be of a copy of it, so this one is full.")
+		case errors.Is(err, errUnrecorded):
+			fmt.Fprintln(c.Progress, "The last backup was taken before the cluster's upgrade had ended, so this one is full.")
 		case err != nil || whole:
 			return links, err
 		default:
@@ -88,6 +96,9 @@ func awaitingSlot(err error) error {
 // takeIncrement stores the changes since a chain's end. whole says that they reach the present.
 func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
 	last := links[len(links)-1]
+	if !last.Recorded {
+		return nil, false, errUnrecorded
+	}
 	if err := c.holdChanges(ctx, links); err != nil {
 		return nil, false, err
 	}
@@ -136,20 +147,20 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.partial_commits_since(%d)", m.After), &m.PartialCommits); err != nil {
 		return nil, false, err
 	}
-	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.setbacks_since(%d)", m.After), &m.Setbacks); err != nil {
-		return nil, false, err
-	}
 	var drops map[uint32]int64
 	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.last_changes_since(%d)", m.After), &drops); err != nil {
 		return nil, false, err
 	}
 	for id, first := range recorded.strangers {
-		m.Gaps = append(m.Gaps, [2]int64{first - 1, min(cmp.Or(drops[id], m.Snapshot), m.Snapshot)})
+		m.Gaps = append(m.Gaps, [2]int64{first - 1, min(cmp.Or(drops[id], m.Snapshot)+1, m.Snapshot)})
 	}
 	m.Parts = []part{{File: changesFile, contents: recorded.contents}}
 	if !whole {
-		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
-		m.Definitions, m.Cut = withCountersOf(m.undoingSetbacks(c.definitionsAsOf(ctx, m), m.Snapshot), last.Definitions), true
+		m.Cut = true
+		m.endAt(recorded.through)
+	}
+	if err := c.addPeriods(ctx, m, last.manifest); err != nil {
+		return nil, false, err
 	}
 	if err := c.leaveRecord(ctx, m); err != nil {
 		return nil, false, err
@@ -158,6 +169,11 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 		return nil, false, err
 	}
 	return m, whole, c.holdChanges(ctx, append(links, link{manifest: m}))
+}
+
+// endAt moves the end of an increment that is Cut.
+func (m *manifest) endAt(timestamp int64) {
+	m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(timestamp-m.Snapshot)), timestamp
 }
 
 // hasSequencesOf reports whether no sequence of an earlier manifest has gone. One that no table follows is not among beforeRows.
@@ -172,7 +188,7 @@ func (m *manifest) hasSequencesOf(earlier *manifest) bool {
 }
 
 func (d definition) makesSequence() bool {
-	return d.Kind == "sequence" && !d.isCounter() && strings.Contains(d.Statement, "CREATE ")
+	return d.Kind == "sequence" && strings.HasPrefix(entering.ReplaceAllString(d.Statement, ""), "CREATE ")
 }
 
 // historyKnows reports whether the catalog's history has a link's tables as the link has them. A change is
@@ -189,69 +205,6 @@ func (c *cluster) scanJSON(ctx context.Context, query string, into any) error {
 		return err
 	}
 	return json.Unmarshal([]byte(text), into)
-}
-
-// undoingSetbacks adds to some definitions the counters as they were before the first setback after a timestamp.
-func (m *manifest) undoingSetbacks(definitions []definition, after int64) []definition {
-	definitions = slices.Clip(definitions)
-	for _, s := range slices.Backward(m.Setbacks) {
-		if s.At >= after {
-			definitions = append(definitions, definition{Kind: "counter", Statement: s.Statement})
-		}
-	}
-	return definitions
-}
-
-// wholeMoment returns the last timestamp up to a manifest's snapshot that is within none of its PartialCommits, where the cluster may refuse to be read.
-func (m *manifest) wholeMoment() int64 {
-	for at := m.Snapshot; ; {
-		i := slices.IndexFunc(m.PartialCommits, func(period [2]int64) bool { return period[0] < at && at <= period[1] })
-		if i < 0 {
-			return at
-		}
-		at = m.PartialCommits[i][0]
-	}
-}
-
-// definitionsAsOf is for the counters of sequences that have been dropped since a manifest's snapshot. If it fails, it returns the manifest's own.
-func (c *cluster) definitionsAsOf(ctx context.Context, m *manifest) (past []definition) {
-	err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
-		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
-			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.wholeMoment()))
-			if err == nil {
-				past, err = collect[definition](ctx, conn, fmt.Sprintf(listDefinitions, "''"))
-			}
-			return err
-		})
-	})
-	if err != nil {
-		fmt.Fprintf(c.Progress, "A sequence that has been dropped will have its value as of the last backup: %v\n", err)
-		return m.Definitions
-	}
-	return past
-}
-
-func (d definition) isCounter() bool {
-	return d.Kind == "counter" || d.Kind == "sequence" && strings.Contains(d.Statement, "SELECT setval(")
-}
-
-// withCountersOf returns some definitions, in which sequences go on from where they are in later ones.
-func withCountersOf(later, definitions []definition) []definition {
-	definitions = slices.Clone(definitions)
-	at := len((&manifest{Definitions: definitions}).beforeRows())
-	for i, d := range definitions {
-		if d.isCounter() || d.Kind == "sequence" { // one that no table follows is made after the rows
-			at = max(at, i+1)
-		}
-	}
-	var counters []definition
-	for _, d := range later {
-		if d.isCounter() {
-			d.Kind = "counter" // whose sequence need not exist
-			counters = append(counters, d)
-		}
-	}
-	return slices.Insert(definitions, at, counters...)
 }
 
 // tablesByID returns the names of the tables, by the ids that they have in the change feed.

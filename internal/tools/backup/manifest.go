@@ -36,8 +36,9 @@ const (
 	progressFile = "progress.jsonl"
 	finishedFile = "finished"
 
-	// format is the version of a backup's layout.
-	format = 1
+	// format is the version of a backup's layout. Releases that know only oldestFormat refuse it. They would restore
+	// a chain without its periods, or even without its increments.
+	oldestFormat, format = 1, 2
 )
 
 // A manifest describes a backup. While that is being taken, its parts have no contents yet.
@@ -45,7 +46,7 @@ type manifest struct {
 	Format      int
 	Cluster     string
 	After       int64 `json:",omitempty"` // of an increment: the snapshot that it follows
-	Cut         bool  `json:",omitempty"` // a change to a table has ended the increment, so it has the definitions of the link before
+	Cut         bool  `json:",omitempty"` // a change to a table has ended the increment before its run
 	Snapshot    int64
 	TakenAt     time.Time
 	Shards      int
@@ -61,14 +62,13 @@ type manifest struct {
 	Marked bool `json:",omitempty"`
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
-	// Setbacks are those of sequences since the link before, the oldest first.
-	Setbacks []setback `json:",omitempty"`
-}
-
-// A setback says that setval has moved a sequence back, and has the statement that undoes that.
-type setback struct {
-	At        int64
-	Statement string
+	// Recorded says that the cluster had reached format version 7 before the snapshot. From then on it keeps every former
+	// definition and counter.
+	Recorded bool `json:",omitempty"`
+	// Periods are those of an increment, the newest first (period.go).
+	Periods []period `json:",omitempty"`
+	// Setbacks are what an increment of the oldestFormat has in their place: the counters before each setval, the oldest first.
+	Setbacks []counter `json:",omitempty"`
 }
 
 // A definition is a row of ledgerline.definitions.
@@ -136,12 +136,15 @@ type sealed struct {
 
 func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
+// seal returns the manifest's file, which is of the newest format even if an earlier release has begun the backup.
+func (m manifest) seal() []byte {
+	m.Format = format
+	text, _ := json.MarshalIndent(m, "", " ") // it has only plain fields
+	return fmt.Appendf(nil, "{\"SHA256\": %q, \"Manifest\": %s}", checksum(text), text)
+}
+
 func writeManifest(ctx context.Context, files place.Place, name string, m *manifest) error {
-	text, err := json.MarshalIndent(m, "", " ")
-	if err != nil {
-		return err
-	}
-	return files.Create(ctx, name, fmt.Appendf(nil, "{\"SHA256\": %q, \"Manifest\": %s}", checksum(text), text))
+	return files.Create(ctx, name, m.seal())
 }
 
 func readManifest(ctx context.Context, files place.Place, name string) (*manifest, error) {
@@ -155,8 +158,8 @@ func readManifest(ctx context.Context, files place.Place, name string) (*manifes
 	if json.Unmarshal(text, &stored) != nil || checksum(stored.Manifest) != stored.SHA256 || json.Unmarshal(stored.Manifest, m) != nil {
 		return nil, fmt.Errorf("%s is damaged", path)
 	}
-	if m.Format != format {
-		return nil, fmt.Errorf("%s has the format %d, and this binary reads only %d", path, m.Format, format)
+	if m.Format < oldestFormat || m.Format > format {
+		return nil, fmt.Errorf("%s has the format %d, and this binary reads only those up to %d", path, m.Format, format)
 	}
 	for _, p := range m.Parts {
 		if !filepath.IsLocal(p.File) || filepath.Base(p.File) != p.File {

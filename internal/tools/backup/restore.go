@@ -34,7 +34,7 @@ type restore struct {
 	files      place.Place
 	increments chain
 	through    int64  // the timestamp to restore
-	outdated   bool   // the definitions are older than that
+	outdated   bool   // the moment is no run's, so it may be within the commit of a block with rows and DDL
 	marker     string // the table's name
 	committed  map[batchID]bool
 	rowsLoaded atomic.Int64
@@ -48,12 +48,16 @@ type batchID struct{ Part, Batch int }
 // Restore loads a backup into a cluster that has no tables, or finishes a restore of the same backup there.
 func Restore(ctx context.Context, options Options) (Summary, error) {
 	var through int64
+	var definitions []definition
 	links, err := openChain(ctx, options.Dir)
 	if err == nil && options.At == "" {
 		err = links.checkEnd(ctx)
 	}
 	if err == nil {
 		links, through, err = links.upTo(options.At)
+	}
+	if err == nil {
+		definitions, err = links.definitionsAt(through)
 	}
 	if err == nil {
 		err = links.check(ctx)
@@ -66,13 +70,11 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		return Summary{}, err
 	}
 	defer c.close()
-	r := &restore{cluster: c, manifest: links[0].manifest, files: links[0].files, increments: links[1:], through: through, marker: fmt.Sprint(markerPrefix, through)}
-	qualifyShadowedEnums(r.Definitions)
+	full := *links[0].manifest
+	full.Definitions = definitions // whose tables are those of the full backup, and perhaps some more that were still empty
+	r := &restore{cluster: c, manifest: &full, files: links[0].files, increments: links[1:], through: through, marker: fmt.Sprint(markerPrefix, through)}
+	qualifyShadowedEnums(definitions)
 	last, tables := links[len(links)-1], r.beforeRows()
-	definitions := last.Definitions // of which those before the rows are the same in all links
-	if through < last.Snapshot {
-		definitions = withCountersOf(last.undoingSetbacks(definitions, through), links[len(links)-2].Definitions)
-	}
 	r.outdated = last.Cut || through < last.Snapshot
 	r.tables = map[string]*table{}
 	for i, d := range tables {
