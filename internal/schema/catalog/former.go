@@ -17,6 +17,8 @@ const FormerPrefix = "former/"
 // moment is that of its first Former from then on, or else the present one. Package history reads and trims them.
 type Former struct {
 	At base.Timestamp
+	// Job has reserved the subject, unless it is 0. A job may take several versions to install one transaction's DDL.
+	Job int64 `json:",omitzero"`
 
 	// Object is nil if there was no object with that id.
 	ObjectID TableID `json:",omitzero"`
@@ -51,20 +53,31 @@ func (e *Edit) Formers(before *Schema, at base.Timestamp) (all []Former) {
 				old = before.tables[id].Clone()
 				old.Alteration, old.Rewritten = nil, nil
 			}
-			all = append(all, Former{At: at, ObjectID: id, Object: old})
+			all = append(all, Former{At: at, Job: before.reserverOf(id, Name{}), ObjectID: id, Object: old})
 		}
 	}
 	for _, name := range e.roles {
-		all = append(all, Former{At: at, RoleName: name, Role: before.roles[name].withGrantsUnlike(e.next.roles[name])})
+		role := before.roles[name].withGrantsUnlike(e.next.roles[name])
+		all = append(all, Former{At: at, Job: before.reserverOf(0, AllRoles), RoleName: name, Role: role})
 	}
 	return all
+}
+
+// reserverOf returns the job that has reserved an object or a name, or 0.
+func (s *Schema) reserverOf(id TableID, name Name) int64 {
+	for _, r := range s.reservations {
+		if _, found := r.Needs[id]; found || slices.Contains(r.Names, name) {
+			return r.Job
+		}
+	}
+	return 0
 }
 
 // forBackup returns an object without the parts that no backup has, and that builds and TRUNCATE often change.
 // It returns nil for an object that is missing or temporary.
 func (s *Schema) forBackup(id TableID) *Table {
 	t := s.tables[id]
-	if t == nil || s.IsTemporary(t.Namespace) || s.IsTemporary(id) {
+	if t == nil || s.IsTemporary(t.Namespace) || t.Scope != nil && s.IsTemporary(id) {
 		return nil
 	}
 	listed := *t

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -21,6 +23,25 @@ type Formers []catalog.Former
 func FormersSince(ctx context.Context, etcd clientv3.KV, since base.Timestamp) (all Formers, err error) {
 	err = scanKeys(ctx, etcd, catalog.FormersFrom(since), catalog.FormerPrefix, func(f catalog.Former) { all = append(all, f) })
 	return all, err
+}
+
+// Atomic dates all the records of a job at its last, so that no moment has only a part of a transaction's DDL. Those of
+// a job that has yet to finish under the present schema come after every moment.
+func (all Formers) Atomic(present *catalog.Schema) Formers {
+	ends := map[int64]base.Timestamp{}
+	for _, f := range all {
+		ends[f.Job] = f.At
+	}
+	for _, job := range present.Reservers() {
+		ends[job] = math.MaxInt64
+	}
+	for i, f := range all {
+		if f.Job != 0 {
+			all[i].At = ends[f.Job]
+		}
+	}
+	slices.SortStableFunc(all, func(f, g catalog.Former) int { return cmp.Compare(f.At, g.At) })
+	return all
 }
 
 // Changes returns the times at which a definition or a role has changed.

@@ -2,6 +2,7 @@ package system
 
 import (
 	"math"
+	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/schema/catalog"
@@ -43,12 +44,13 @@ func rewound(present history.Counters, records history.Formers) history.Counters
 
 // definitionsBetween is ledgerline.definitions for a period in which none of them has changed, with the counters of its
 // end. Rows of the kind "counter" follow, newest first. Each sets a counter as it was until some time within the period.
+// Its arguments are the snapshot of an earlier backup, at which no DDL was committing, and the two ends of the period.
 func (c Cluster) definitionsBetween(system *plan.System) *plan.Source {
 	return &plan.Source{
-		Name: "ledgerline.definitions_between", Args: []datum.Type{datum.Int8.Type(), datum.Int8.Type()},
+		Name: "ledgerline.definitions_between", Args: slices.Repeat([]datum.Type{datum.Int8.Type()}, 3),
 		Columns: columns("kind text, name text, statement text, has_primary_key bool, layout text, shape text, until bigint"),
 		Rows: func(env *expr.Env, args row) ([]row, error) {
-			after, through := base.Timestamp(args[0].Int()), base.Timestamp(args[1].Int())
+			snapshot, after, through := base.Timestamp(args[0].Int()), base.Timestamp(args[1].Int()), base.Timestamp(args[2].Int())
 			present, err := c.Leases.Newest(env.Context)
 			if err != nil {
 				return nil, err
@@ -61,10 +63,11 @@ func (c Cluster) definitionsBetween(system *plan.System) *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			records, err := history.FormersSince(env.Context, c.Plane, after+1)
+			records, err := history.FormersSince(env.Context, c.Plane, snapshot)
 			if err != nil {
 				return nil, err
 			}
+			_, records = records.Atomic(present).Split(after + 1)
 			within, since := records.Split(through)
 			counters := history.Counters{}
 			for _, position := range positions {
@@ -82,7 +85,9 @@ func listPast(past *catalog.Schema, system *plan.System, counters history.Counte
 	}
 	sequences := map[catalog.SequenceID]catalog.NamedSequence{}
 	for _, found := range past.Sequences() {
-		sequences[found.ID] = found
+		if past.DatabaseOf(found.Record.Namespace) != nil { // a temporary one can be recorded before its namespace is installed
+			sequences[found.ID] = found
+		}
 	}
 	counters.Rewind(within, func(until base.Timestamp, position catalog.Position) {
 		if found, existed := sequences[position.Sequence]; existed {

@@ -77,8 +77,12 @@ func (c Cluster) feedFunctions() []*expr.Func {
 			return asJSON(history.PartialCommits(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
 		volatileFunction("ledgerline.definition_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			present, err := c.Leases.Newest(env.Context)
+			if err != nil {
+				return datum.Null, err
+			}
 			records, err := history.FormersSince(env.Context, c.Plane, base.Timestamp(args.At(0).Int()))
-			return asJSON(records.Changes(), err)
+			return asJSON(records.Atomic(present).Changes(), err)
 		}, datum.Int8),
 		volatileFunction("ledgerline.last_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return asJSON(history.LastChanges(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))

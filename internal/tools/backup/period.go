@@ -99,8 +99,11 @@ func (c *cluster) addPeriods(ctx context.Context, m, previous *manifest) error {
 		m.Definitions = previous.Definitions
 	}
 	for _, p := range periods {
-		definitions, err := c.listPeriod(ctx, &p)
-		if err != nil {
+		definitions, err := c.listPeriod(ctx, m.After, &p)
+		if isRefusal(err) { // which no later run could mend
+			fmt.Fprintf(c.Progress, "The backup does not cover the moments from %d to %d: %v\n", p.After, p.Through, err)
+			continue
+		} else if err != nil {
 			return err
 		}
 		if !hasTablesOf(definitions, previous) { // a change is dated before it is published, so the increment may not have ended there
@@ -117,14 +120,14 @@ func (c *cluster) addPeriods(ctx context.Context, m, previous *manifest) error {
 }
 
 // listPeriod returns a period's definitions, and gives it its Counters.
-func (c *cluster) listPeriod(ctx context.Context, p *period) (definitions []definition, err error) {
+func (c *cluster) listPeriod(ctx context.Context, previous int64, p *period) (definitions []definition, err error) {
 	type row struct {
 		definition
 		Until int64
 	}
 	var rows []row
 	err = c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		rows, err = collect[row](ctx, conn, fmt.Sprintf("SELECT * FROM ledgerline.definitions_between(%d, %d)", p.After, p.Through))
+		rows, err = collect[row](ctx, conn, fmt.Sprintf("SELECT * FROM ledgerline.definitions_between(%d, %d, %d)", previous, p.After, p.Through))
 		return err
 	})
 	for _, r := range rows {
@@ -176,7 +179,7 @@ func (c chain) definitionsAt(timestamp int64) ([]definition, error) {
 		}
 		after = p.After + 1
 	}
-	return nil, fmt.Errorf("the backup does not cover that moment, as its definitions lasted too short a time among too many changes; give --at %d for a moment before it, or --at %d for one after it", before, after)
+	return nil, fmt.Errorf("the backup does not cover that moment, as it lacks the definitions of that time; give --at %d for a moment before it, or --at %d for one after it", before, after)
 }
 
 // withCounters sets each sequence by its first counter from a timestamp on. The counters come newest first.
