@@ -49,7 +49,7 @@ type state struct {
 func stateOf(conn *testcluster.Conn) state {
 	s := state{positions: map[string]position{}, listed: slices.Sorted(slices.Values(slices.Concat(
 		conn.Rows("SELECT statement FROM ledgerline.definitions WHERE statement NOT LIKE 'SELECT setval%'"),
-		conn.Rows("SELECT t::text FROM app.t t UNION ALL SELECT u::text FROM app.u u"))))}
+		conn.Rows("SELECT id, n FROM app.t UNION ALL SELECT k, parent FROM app.u"))))}
 	for _, name := range []string{"plain", "ring", "t_id_seq"} {
 		var p position
 		must(fmt.Sscanf(conn.Rows(fmt.Sprintf(`SELECT last_value, is_called::int, seqincrement, seqmax - seqmin, seqcycle::int
