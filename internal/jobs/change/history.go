@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
 )
@@ -17,7 +16,7 @@ import (
 
 // noteReservation follows a job's transition.
 func (p *publisher) noteReservation(j *job, now base.Timestamp) {
-	if j.Phase == reserved && j.Gate != 0 && j.ReservedAt == 0 && p.Plane.Version() >= wire.V6 {
+	if j.Phase == reserved && j.Gate != 0 && j.ReservedAt == 0 {
 		j.ReservedAt = now
 	}
 }
@@ -55,7 +54,7 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	for _, old := range edit.LostKeys(p.schema) {
 		records = append(records, history.Record{At: now, Object: old, ReservedAt: pending[old.ID].ReservedAt, LostKeys: true})
 	}
-	if len(records) == 0 || p.Plane.Version() < wire.V6 {
+	if len(records) == 0 {
 		return nil
 	}
 	err := history.Store(records, p.whileCurrent(ctx))

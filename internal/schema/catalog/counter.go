@@ -17,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport"
@@ -79,10 +78,9 @@ type Sequences struct {
 	etcd      clientv3.KV
 	transport *transport.Transport
 	clock     *clock.Clock
-	version   func() wire.Version // of the cluster
-	holder    uint64              // names this process in a counter
-	setvals   atomic.Uint64       // the highest count that it has seen in a schema
-	blocks    sync.Map            // SequenceID → *block
+	holder    uint64        // names this process in a counter
+	setvals   atomic.Uint64 // the highest count that it has seen in a schema
+	blocks    sync.Map      // SequenceID → *block
 	lease     serverLease
 }
 
@@ -134,7 +132,7 @@ func (b *block) takeBack(g grant) {
 
 // NewSequences returns a node's source of sequence values.
 func NewSequences(plane *control.Plane, t *transport.Transport, c *clock.Clock) *Sequences {
-	s := &Sequences{etcd: plane, transport: t, clock: c, version: plane.Version, holder: max(rand.Uint64(), manyHolders+1)}
+	s := &Sequences{etcd: plane, transport: t, clock: c, holder: max(rand.Uint64(), manyHolders+1)}
 	s.lease.etcd, s.lease.key = plane, leaseKey(t.Self())
 	counterMethod.Handle(t, s.serve)
 	return s
@@ -329,7 +327,7 @@ func (s *Sequences) Set(ctx context.Context, sequence *Sequence, value int64, ca
 
 // askHolder puts a request to the node whose block this one draws from.
 func (s *Sequences) askHolder(ctx context.Context, sequence *Sequence, r *counterRequest) (reply *counterReply, err error) {
-	if s.ordered(sequence) {
+	if sequence.ordered() {
 		return s.ask(ctx, r)
 	}
 	err = s.withBlock(ctx, sequence.ID, func(b *block) error {
@@ -404,7 +402,7 @@ func (s *Sequences) Last(ctx context.Context, sequence *Sequence) (value int64, 
 // Release gives back what it can of the block that this node draws from, and leaves the counter in a form that does not depend
 // on the sequence's definition. It comes before a change of that.
 func (s *Sequences) Release(ctx context.Context, sequence *Sequence) (last int64, err error) {
-	if !s.ordered(sequence) && s.version() >= wire.V6 { // it may lose its CACHE, and its last server must not go on with an old block
+	if !sequence.ordered() { // it may lose its CACHE, and its last server must not go on with an old block
 		if _, err := s.ask(ctx, requestFor(dropBlock, sequence)); err != nil {
 			return 0, err
 		}

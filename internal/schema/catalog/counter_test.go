@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
@@ -13,12 +12,7 @@ import (
 
 func TestCounters(t *testing.T) {
 	plane := controltest.Start(t).Join(control.Config{})
-	version := wire.V5
-	node := func() *Sequences {
-		s := NewSequences(plane, transporttest.NewNetwork(t).Start(1), clock.Local())
-		s.version = func() wire.Version { return version }
-		return s
-	}
+	node := func() *Sequences { return NewSequences(plane, transporttest.NewNetwork(t).Start(1), clock.Local()) }
 	a, b := node(), node()
 	draw := func(from *Sequences, sequence *Sequence, want int64) {
 		t.Helper()
@@ -76,5 +70,22 @@ func TestCounters(t *testing.T) {
 	few := &Sequence{ID: 3, Start: 1, Increment: 1, Max: new(int64(3)), Cycle: true}
 	for i, from := range []*Sequences{a, b, a, b} {
 		draw(from, few, int64(i%3+1))
+	}
+}
+
+func TestOneVersionCarriesSeveralSetvals(t *testing.T) {
+	plane, edit := controltest.Start(t).Join(control.Config{}), Empty().Edit()
+	var sequences []*Sequence
+	for _, name := range []string{"a", "b"} {
+		id := edit.NewID()
+		sequences = append(sequences, &Sequence{ID: SequenceID(id), Start: 1, Increment: 1})
+		edit.Put(&Table{ID: TableID(id), Name: name, Sequence: sequences[len(sequences)-1]})
+		edit.Setval(&Setval{Sequence: SequenceID(id), Last: 100})
+	}
+	if err := Commit(t.Context(), plane, edit); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Positions(t.Context(), plane, sequences); err != nil || got[0].Last != 100 || got[1].Last != 100 {
+		t.Errorf("the counters are %v, %v", got, err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 )
 
 // maxAhead bounds the values that a statement takes in one call.
@@ -29,14 +28,12 @@ type drawnAhead struct {
 }
 
 // ordered reports whether a sequence's values come from its server.
-func (s *Sequences) ordered(sequence *Sequence) bool {
-	return sequence.Cache <= 1 && s.version() >= wire.V6
-}
+func (s *Sequence) ordered() bool { return s.Cache <= 1 }
 
 // Draw is nextval. Unless the sequence has a CACHE, the value follows all those that any node had
 // returned before the statement began. If d is not nil, the statement must end with GiveBack.
 func (s *Sequences) Draw(ctx context.Context, d *Draws, sequence *Sequence) (int64, error) {
-	if !s.ordered(sequence) {
+	if !sequence.ordered() {
 		return s.Next(ctx, sequence)
 	}
 	var single drawnAhead

@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
@@ -20,9 +19,7 @@ func threeNodes(t *testing.T) (network *transporttest.Network, nodes []*Sequence
 	t.Parallel()
 	plane, network := controltest.Start(t).Join(control.Config{}), transporttest.NewNetwork(t)
 	for id := range base.NodeID(3) {
-		s := NewSequences(plane, network.Start(id+1), clock.Local())
-		s.version = func() wire.Version { return wire.V6 }
-		nodes = append(nodes, s)
+		nodes = append(nodes, NewSequences(plane, network.Start(id+1), clock.Local()))
 	}
 	return network, nodes
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
