@@ -129,7 +129,7 @@ func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.
 
 // Unaltered returns the last time, from a given one on, that has nothing of a transaction which has outdated a definition.
 // That is 0 if there has been none. It is before the record's own time, at which a change feed has a table's new rows.
-// A change to a view does not count, and nor does one that leaves a scope its name, a sequence its name and counter, or a table its name, columns, checks, keys and sequences.
+// A change to a view or a routine does not count, and nor does one that leaves a scope its name, a sequence its name and counter, or a table its name, columns, checks, keys and sequences.
 // present must have been the newest version after any time that the caller goes on to rely on.
 func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (through base.Timestamp, err error) {
 	count := func(r Record) {
@@ -146,7 +146,7 @@ func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, s
 	err = scan(ctx, etcd, since, func(r Record) {
 		follow(r.Object.ID, r)
 		switch {
-		case r.Object.View != nil || r.Object.Materialized != nil:
+		case r.Object.View != nil || r.Object.Materialized != nil || r.Object.Routine != nil:
 		case r.Object.IsTable() || r.Object.Scope != nil || r.Object.Sequence != nil:
 			tables[r.Object.ID] = r
 		default:
