@@ -140,7 +140,7 @@ func (f fixture) indirectAccess(t *testing.T) {
 		CREATE VIEW harmless WITH (security_barrier) AS SELECT * FROM secret WHERE md5(card) = '';
 		CREATE VIEW steers AS SELECT ledgerline.cancel_job(1); CREATE VIEW steers_too AS SELECT * FROM steers;
 		CREATE SEQUENCE secret_numbers OWNED BY secret.id; CREATE SEQUENCE tickets`)
-	f.admin.Do("GRANT SELECT ON ids, harmless, steers_too TO app; GRANT USAGE, SELECT ON ALL SEQUENCES IN SCHEMA public TO app")
+	f.admin.Do("GRANT SELECT ON ids, harmless, steers_too TO app; GRANT USAGE, SELECT ON SEQUENCE tickets TO app")
 	app := testcluster.Connect(t, f.dsn("app", appPassword))
 	if app.Int("SELECT * FROM ids") != 1 {
 		t.Error("a view that was granted cannot be read")
