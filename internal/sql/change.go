@@ -152,7 +152,7 @@ func (c *changePlanner) plan(tree *pg.Node) error {
 		changes, err := access.GrantRole(statement.GrantRoleStmt, c.user, c.schema)
 		return c.changeRoles(grantCommands[statement.GrantRoleStmt.IsGrant]+" ROLE", err, changes...)
 	case *pg.Node_AlterDefaultPrivilegesStmt:
-		changes, err := access.AlterDefaults(statement.AlterDefaultPrivilegesStmt, c.user, c.schema, c.options)
+		changes, err := access.AlterDefaults(statement.AlterDefaultPrivilegesStmt, c.user, c.schema, c.options, c.cluster.Plane.Version())
 		return c.changeRoles("ALTER DEFAULT PRIVILEGES", err, changes...)
 	case *pg.Node_AlterRoleSetStmt:
 		s := statement.AlterRoleSetStmt

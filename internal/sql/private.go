@@ -82,7 +82,6 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 	tree := p.target.query.tree
 	// A detached job can have a block to itself, as drivers send it.
 	ownJob := alone || s.detaches(tree) && (s.block.txn == nil || !s.block.txn.WroteSince(table.Savepoint{}))
-	isJob := alone && isRoleJob(tree) || ownJob && (tree.GetReindexStmt() != nil || isIndexJob(tree, s.settings.Detach))
 	var waiting context.Context // one lock_timeout covers all the steps of another's job
 	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
@@ -90,6 +89,8 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 		if statement.schema, err = s.lockForDDL(ctx, p, alone, locked); err != nil {
 			return "", err
 		}
+		isJob := alone && s.isRoleChange(tree, statement.schema) && changesOneRole(tree) ||
+			ownJob && (tree.GetReindexStmt() != nil || isIndexJob(tree, s.settings.Detach))
 		command, err = statement.run(ctx, isJob)
 		if alone && err == nil {
 			err = s.block.commitStatement(ctx)
@@ -134,25 +135,26 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 	}
 }
 
-func isRoleChange(tree *pg.Node) bool {
+func (s *Session) isRoleChange(tree *pg.Node, schema *catalog.Schema) bool {
 	switch tree.Node.(type) {
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
 		*pg.Node_AlterRoleSetStmt, *pg.Node_AlterDatabaseSetStmt, *pg.Node_AlterDefaultPrivilegesStmt:
 		return true
-	case *pg.Node_GrantStmt: // a scope or a routine keeps its own grants
+	case *pg.Node_GrantStmt: // a scope, a routine or a sequence keeps its own grants
 		kind := tree.GetGrantStmt().Objtype
-		return kind != pg.ObjectType_OBJECT_SCHEMA && kind != pg.ObjectType_OBJECT_DATABASE && !ddl.GrantsRoutines(tree)
+		return kind != pg.ObjectType_OBJECT_SCHEMA && kind != pg.ObjectType_OBJECT_DATABASE && !ddl.GrantsRoutines(tree) &&
+			!ddl.GrantsSequences(tree, schema, s.settings.Planner)
 	}
 	return false
 }
 
-// isRoleJob reports whether a statement changes just one role. With a job for each of several, it could stop half way.
-func isRoleJob(tree *pg.Node) bool {
+// changesOneRole reports whether a change to roles is to just one role. With a job for each of several, it could stop half way.
+func changesOneRole(tree *pg.Node) bool {
 	inRole := func(n *pg.Node) bool { return n.GetDefElem().Defname == "addroleto" }
 	if tree.GetGrantRoleStmt() != nil || tree.GetAlterDefaultPrivilegesStmt() != nil || slices.ContainsFunc(tree.GetCreateRoleStmt().GetOptions(), inRole) {
 		return false
 	}
-	return isRoleChange(tree) && len(tree.GetGrantStmt().GetGrantees()) <= 1 && len(tree.GetDropRoleStmt().GetRoles()) <= 1
+	return len(tree.GetGrantStmt().GetGrantees()) <= 1 && len(tree.GetDropRoleStmt().GetRoles()) <= 1
 }
 
 // isIndexJob reports whether a statement changes only indexes, and one of them unless each is to be detached.
@@ -320,7 +322,7 @@ func (s *privateStatement) applyDDL(env *expr.Env, schema *catalog.Schema, notic
 	c := s.ddlContext(env, edit, notice)
 	c.SettingValue, c.Parameters, c.Variables = s.variables.clauseValue, s.portal.target.Parameters, s.portal.target.query.variables
 	tree := s.portal.target.query.tree
-	if isRoleChange(tree) {
+	if s.isRoleChange(tree, schema) {
 		command, err := s.changeRoles(edit, tree, notice)
 		return c, command, err
 	}

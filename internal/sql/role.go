@@ -83,7 +83,7 @@ func (s *Session) authorizeUtility(ctx context.Context, q *query) error {
 
 // changeRoles applies a statement about roles to a private schema.
 func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pgerr.Error)) (command string, err error) {
-	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user}
+	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user, cluster: s.engine.Cluster}
 	if err := c.plan(tree); err != nil {
 		return "", err
 	}

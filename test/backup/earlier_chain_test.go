@@ -45,4 +45,5 @@ func TestAChainOfFormatOneIsRestoredAndExtended(t *testing.T) {
 	chain.At = moment
 	restoreWhole(t, chain)
 	expect(t, conn, "SELECT count(*), nextval('s'), to_regclass('by_n'), to_regrole('gone'), has_table_privilege('stays', 't', 'SELECT') FROM t", "5|6|by_n|NULL|f")
+	expect(t, conn, "SELECT has_sequence_privilege('stays', 's', 'USAGE')", "t")
 }

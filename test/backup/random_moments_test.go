@@ -26,6 +26,8 @@ var randomSteps = []string{
 	"{GRANT staff TO|REVOKE staff FROM} {ann|bob}",
 	"GRANT {SELECT ON app.t|ALL ON app.t, app.u|USAGE ON SCHEMA app|EXECUTE ON FUNCTION app.f} TO {ann|staff|PUBLIC}",
 	"REVOKE {SELECT ON app.t|ALL ON app.t, app.u|USAGE ON SCHEMA app|EXECUTE ON FUNCTION app.f} FROM {ann|staff|PUBLIC}",
+	"{GRANT USAGE|GRANT ALL} ON {SEQUENCE app.ring|SEQUENCE app.t_id_seq|ALL SEQUENCES IN SCHEMA app} TO {ann|PUBLIC}",
+	"{REVOKE ALL ON ALL SEQUENCES IN SCHEMA app FROM ann|ALTER DEFAULT PRIVILEGES IN SCHEMA app GRANT USAGE ON SEQUENCES TO staff}",
 	"ALTER TABLE app.t {OWNER TO staff|OWNER TO ledgerline|ALTER n SET DEFAULT 5|ALTER n DROP DEFAULT}",
 	"CREATE {UNIQUE INDEX by_k ON app.u (k)|INDEX by_n ON app.t (n)}",
 	"{DROP INDEX app.by_k; INSERT INTO app.u VALUES (1, 1), (1, 1)|DROP INDEX app.by_n|TRUNCATE app.u}",

@@ -33,7 +33,7 @@ const (
 	Update
 	Delete
 	Truncate
-	Usage  // of a namespace
+	Usage  // of a namespace or a sequence
 	Create // in a namespace or a database
 	Connect
 	Temporary
@@ -61,6 +61,8 @@ type Role struct {
 	MemberOf []RoleRef       `json:",omitempty"`
 	Settings []Setting       `json:",omitempty"`
 	Defaults map[TableID]ACL `json:",omitempty"` // for the tables that it makes, by the id of a database or a namespace
+
+	SequenceDefaults map[TableID]ACL `json:",omitempty"` // likewise, since wire.V7
 }
 
 // builtInRoles exist before anything has been stored for them.

@@ -31,6 +31,7 @@ type DefaultChange struct {
 	Grantees   []RoleRef
 	Privileges Privileges
 	Grant      bool `json:",omitzero"`
+	Sequences  bool `json:",omitzero"` // and not tables; since wire.V7
 }
 
 // changeDefaults also forgets those of scopes that have been dropped. Either change may be nil.
@@ -41,19 +42,25 @@ func (s *Schema) changeDefaults(role *Role, set *SettingChange, grant *DefaultCh
 	if set != nil && !set.Reset {
 		role.Settings = append(role.Settings, set.Setting)
 	}
+	role.Defaults = s.changedDefaults(role.Defaults, grant, false)
+	role.SequenceDefaults = s.changedDefaults(role.SequenceDefaults, grant, true)
+	if stored, _ := json.Marshal([]any{role.Settings, role.Defaults, role.SequenceDefaults}); len(stored) > maxDefaultBytes {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "the settings and default privileges of a role can take at most %d KB", maxDefaultBytes>>10)
+	}
+	return nil
+}
+
+// changedDefaults returns the default privileges on tables, or those on sequences, after a change that may be nil.
+func (s *Schema) changedDefaults(old map[TableID]ACL, grant *DefaultChange, sequences bool) map[TableID]ACL {
 	defaults := map[TableID]ACL{}
-	maps.Copy(defaults, role.Defaults)
-	if grant != nil {
+	maps.Copy(defaults, old)
+	if grant != nil && grant.Sequences == sequences {
 		defaults[grant.Scope] = defaults[grant.Scope].With(grant.Grantees, grant.Privileges, grant.Grant)
 	}
 	maps.DeleteFunc(defaults, func(scope TableID, acl ACL) bool {
 		return s.tables[scope] == nil || acl.Everyone == 0 && len(acl.Grants) == 0
 	})
-	role.Defaults = defaults
-	if stored, _ := json.Marshal([]any{role.Settings, role.Defaults}); len(stored) > maxDefaultBytes {
-		return pgerr.New(pgerr.ProgramLimitExceeded, "the settings and default privileges of a role can take at most %d KB", maxDefaultBytes>>10)
-	}
-	return nil
+	return defaults
 }
 
 // SettingsFor returns those of a role's new session in a database. A later one overrides an earlier one.

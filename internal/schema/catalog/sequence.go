@@ -34,6 +34,9 @@ type Sequence struct {
 	Restart  *int64     `json:",omitzero"` // the counter's first value, if that is not Start
 	OwnedBy  *ColumnRef `json:",omitzero"` // if it is an object of its own, and is dropped with a column
 	Comment  string     `json:",omitzero"`
+
+	// Granted is set only since wire.V7. NamedSequence.ACL says what its absence means.
+	Granted *ACL `json:",omitempty"`
 }
 
 // A ColumnRef names a column for good.

@@ -125,7 +125,7 @@ func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *c
 	case isView && name.Schemaname != "":
 		return nil
 	case isSequence && !isView:
-		return user.CheckSequence(schema, sequence)
+		return user.CheckSequence(schema, sequence, catalog.Select)
 	case schema.Has(found):
 		t := schema.Object(found)
 		if err := user.CheckScope(schema, schema.Scope(found.Namespace), catalog.Usage); err != nil {
@@ -191,9 +191,9 @@ func (r Rules) checkFunctions(names []string) error {
 	return nil
 }
 
-// CheckSequence lets a user read and draw from a sequence that no column owns, or one whose table the user may write.
-func (u User) CheckSequence(schema *catalog.Schema, sequence catalog.NamedSequence) error {
-	if sequence.Owner != nil && u.Privileges(schema, sequence.Owner)&(catalog.Insert|catalog.Update) == 0 {
+// CheckSequence returns an error unless the user has one of some privileges on a sequence.
+func (u User) CheckSequence(schema *catalog.Schema, sequence catalog.NamedSequence, oneOf catalog.Privileges) error {
+	if role := u.Role(schema); role == nobody || schema.PrivilegesOn(role, sequence)&oneOf == 0 {
 		return denied("permission denied for sequence %s", sequence.Name)
 	}
 	return u.CheckScope(schema, schema.Scope(sequence.Record.Namespace), catalog.Usage)

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
@@ -94,22 +95,28 @@ func AlterSetting(spec *pg.RoleSpec, database string, set catalog.SettingChange,
 }
 
 // AlterDefaults translates ALTER DEFAULT PRIVILEGES.
-func AlterDefaults(statement *pg.AlterDefaultPrivilegesStmt, user User, schema *catalog.Schema, options plan.Options) (changes []catalog.RoleChange, _ error) {
+func AlterDefaults(statement *pg.AlterDefaultPrivilegesStmt, user User, schema *catalog.Schema, options plan.Options, version wire.Version) (changes []catalog.RoleChange, _ error) {
 	creators, scopes, err := defaultsOf(statement, user, schema, options)
 	grantees, missing := user.FindRoles(schema, statement.Action.Grantees)
 	if err := cmp.Or(err, missing); err != nil {
 		return nil, err
 	}
-	if statement.Action.Objtype != pg.ObjectType_OBJECT_TABLE {
+	grantable, sequences := catalog.AllPrivileges, statement.Action.Objtype == pg.ObjectType_OBJECT_SEQUENCE
+	if sequences {
+		grantable = catalog.SequencePrivileges
+	} else if statement.Action.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return nil, checkAlwaysHeld(statement.Action)
 	}
-	privileges, err := PrivilegesOf(statement.Action, catalog.AllPrivileges)
+	privileges, err := PrivilegesOf(statement.Action, grantable)
+	if sequences && version < wire.V7 {
+		return nil, cmp.Or(err, CheckBeforeUpgrade(statement.Action, privileges))
+	}
 	for _, creator := range creators {
 		if own := user.Role(schema); !own.Superuser && !schema.IsMember(own, creator.ID) {
 			return nil, denied("must be member of role %q", creator.Name)
 		}
 		for _, scope := range scopes {
-			change := &catalog.DefaultChange{Scope: scope.ID, Grantees: grantees, Privileges: privileges, Grant: statement.Action.IsGrant}
+			change := &catalog.DefaultChange{Scope: scope.ID, Grantees: grantees, Privileges: privileges, Grant: statement.Action.IsGrant, Sequences: sequences}
 			changes = append(changes, catalog.RoleChange{Name: creator.Name, ID: creator.ID, Default: change})
 		}
 	}

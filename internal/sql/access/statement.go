@@ -113,28 +113,34 @@ func checkNotOwner(change catalog.RoleChange, schema *catalog.Schema) error {
 	role := schema.Role(change.Name)
 	for _, id := range change.Tables {
 		if t := schema.ObjectByID(id); role != nil && role.ID != 0 && t.Owner == role.ID {
-			return pgerr.Unsupported("REVOKE from the owner of %q", t.Name).
-				WithHint("Give it another owner, and grant the role what it needs.")
+			return ErrRevokeFromOwner(t.Name)
 		}
 	}
 	return nil
 }
 
-// alwaysHeld are the privileges that every user has, on
-// sequences (see CheckSequence) and types. Scripts written for PostgreSQL grant them.
-var alwaysHeld = map[pg.ObjectType][]string{
-	pg.ObjectType_OBJECT_SEQUENCE: {"usage", "select"}, pg.ObjectType_OBJECT_TYPE: {"usage"},
+// ErrRevokeFromOwner is that refusal.
+func ErrRevokeFromOwner(object string) error {
+	return pgerr.Unsupported("REVOKE from the owner of %q", object).WithHint("Give it another owner, and grant the role what it needs.")
 }
 
+// checkAlwaysHeld accepts a GRANT of USAGE on types, which every user has. Scripts written for PostgreSQL have one.
 func checkAlwaysHeld(statement *pg.GrantStmt) error {
-	isOther := func(n *pg.Node) bool {
-		return !slices.Contains(alwaysHeld[statement.Objtype], n.GetAccessPriv().PrivName)
-	}
-	if statement.IsGrant && len(statement.Privileges) > 0 && !slices.ContainsFunc(statement.Privileges, isOther) {
+	isOther := func(n *pg.Node) bool { return n.GetAccessPriv().PrivName != "usage" }
+	if statement.Objtype == pg.ObjectType_OBJECT_TYPE && statement.IsGrant && len(statement.Privileges) > 0 && !slices.ContainsFunc(statement.Privileges, isOther) {
 		return nil
 	}
 	return pgerr.Unsupported("this privilege on a %s", strings.ToLower(strings.TrimPrefix(statement.Objtype.String(), "OBJECT_"))).
-		WithHint("Privileges are granted on tables, functions, schemas and databases, and by default only on tables.")
+		WithHint("Privileges are granted on tables, sequences, functions, schemas and databases, and by default only on the first two.")
+}
+
+// CheckBeforeUpgrade is for a statement about sequences below wire.V7, where they have no privileges. It accepts the
+// GRANT that format 6 accepted, which then keeps nothing.
+func CheckBeforeUpgrade(statement *pg.GrantStmt, privileges catalog.Privileges) error {
+	if statement.IsGrant && privileges&^catalog.DrawPrivileges == 0 {
+		return nil
+	}
+	return pgerr.Unsupported("this privilege on a sequence before every node has been upgraded").WithHint("Finish the upgrade.")
 }
 
 // PrivilegesOf returns those that a GRANT or a REVOKE lists, of all that there are on its objects.

@@ -1,8 +1,12 @@
 package bind
 
 import (
+	"strings"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -32,6 +36,9 @@ func (s clauseBinder) sequenceArguments(nodes []*pg.Node) ([]*expr.Expr, error) 
 	if err != nil {
 		return nil, err
 	}
+	if name := args[0]; s.Pins.isStored && name.Op == expr.Const && isText(first) && isOfPublic(name.Value.Text()) {
+		args[0] = expr.NewConst(datum.NewText(catalog.PublicName+"."+name.Value.Text()), textType)
+	}
 	if t := args[0].Type; t.IsInteger() || t.Is(datum.OID) {
 		args[0], err = s.coerce(args[0], datum.RegClass.Type(), expr.Implicit)
 	}
@@ -39,6 +46,13 @@ func (s clauseBinder) sequenceArguments(nodes []*pg.Node) ([]*expr.Expr, error) 
 		args[0], err = s.coerce(args[0], textType, expr.Explicit)
 	}
 	return args, err
+}
+
+// isOfPublic reports whether a stored text means a sequence of public by a name. A text qualifies each name that its
+// maker's path has, unless that is like a system relation's. But format 6 also looked in public.
+func isOfPublic(name string) bool {
+	parts, err := syntax.SplitName(name)
+	return err == nil && len(parts) == 1 && !strings.HasPrefix(parts[0], "pg_")
 }
 
 // isText recognizes a quoted literal, with or without a cast to text.

@@ -124,7 +124,11 @@ func (c *Context) dispatch(tree *pg.Node) (command string, err error) {
 	case *pg.Node_DropdbStmt:
 		return "DROP DATABASE", c.skipIf(statement.DropdbStmt.MissingOk, pgerr.InvalidCatalogName, c.dropDatabase(statement.DropdbStmt.Dbname))
 	case *pg.Node_GrantStmt:
-		return map[bool]string{true: "GRANT", false: "REVOKE"}[statement.GrantStmt.IsGrant], c.grantOnScopes(statement.GrantStmt)
+		grant := c.grantOnScopes
+		if GrantsSequences(tree, c.Schema(), c.Options) {
+			grant = c.grantOnSequences
+		}
+		return map[bool]string{true: "GRANT", false: "REVOKE"}[statement.GrantStmt.IsGrant], grant(statement.GrantStmt)
 	case *pg.Node_AlterObjectSchemaStmt:
 		s := statement.AlterObjectSchemaStmt
 		return "ALTER " + kindOf(s.ObjectType), c.skipIf(s.MissingOk, pgerr.UndefinedTable, c.setSchema(s))

@@ -77,7 +77,7 @@ func (b *tableBuilder) likeColumn(source *catalog.Table, slot int, options uint3
 	switch {
 	case from.Identity != catalog.NoIdentity && options&likeIdentity != 0:
 		sequence := *from.Sequence
-		sequence.ID, sequence.Name = 0, ""
+		sequence.ID, sequence.Name, sequence.Granted = 0, "", b.newSequenceACL(b.table.Namespace)
 		column.Identity, column.Sequence = from.Identity, &sequence
 	case from.Identity != catalog.NoIdentity, options&likeDefaults == 0:
 	case from.Sequence != nil: // the two tables share it

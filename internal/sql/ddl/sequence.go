@@ -19,7 +19,7 @@ func (c *Context) createSequence(s *pg.CreateSeqStmt) error {
 	if err := cmp.Or(err, c.Schema().CheckFree(name)); err != nil {
 		return c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
 	}
-	sequence := &catalog.Sequence{ID: catalog.SequenceID(c.Edit.NewID()), Kind: datum.Int8}
+	sequence := &catalog.Sequence{ID: catalog.SequenceID(c.Edit.NewID()), Kind: datum.Int8, Granted: c.newSequenceACL(name.Namespace)}
 	if err := c.setSequenceOptions(sequence, s.Options); err != nil {
 		return err
 	}
@@ -32,8 +32,8 @@ func (c *Context) createSequence(s *pg.CreateSeqStmt) error {
 }
 
 // identitySequence returns the sequence of a new identity column.
-func (c *Context) identitySequence(t datum.Type, options []*pg.Node) (*catalog.Sequence, error) {
-	sequence := &catalog.Sequence{Kind: t.Kind}
+func (c *Context) identitySequence(namespace catalog.TableID, t datum.Type, options []*pg.Node) (*catalog.Sequence, error) {
+	sequence := &catalog.Sequence{Kind: t.Kind, Granted: c.newSequenceACL(namespace)}
 	if option := optionNamed(options, "sequence_name"); option != nil {
 		sequence.Name = bind.RelationName(option.Arg.GetList().Items).Relname
 	}
@@ -324,7 +324,7 @@ func (c *Context) withSequences(value *expr.Expr) (_ *expr.Expr, err error) {
 			return nil
 		}
 		c.Edit.Touch(found.Record.ID)
-		err = c.User.CheckSequence(c.Schema(), found)
+		err = c.User.CheckSequence(c.Schema(), found, catalog.Usage|catalog.Update)
 		return catalog.NextValue(found.FullName())
 	})
 	return value, err

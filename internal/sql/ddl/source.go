@@ -115,7 +115,14 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 			source.Uses = append(source.Uses, found.Record.ID)
 		}
 		return ""
+	}, Missing: func(parts []string) { // which would mean that of public once it is stored
+		if _, found := c.Schema().Sequence(c.Schema().FindParts(c.Options.Path, append([]string{catalog.PublicName}, parts...))); found {
+			err = pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", parts[0])
+		}
 	}}.Walk(n)
+	if err != nil {
+		return nil, err
+	}
 	syntax.Each(n, func(name *pg.TypeName) {
 		if _, err := binder.TypeName(name); err == nil {
 			return

@@ -137,6 +137,7 @@ func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
 	}
 	if kind, ok := serialKinds[strings.Join(syntax.Names(def.TypeName.Names), ".")]; ok && len(def.TypeName.ArrayBounds) == 0 {
 		column.Type, column.NotNull, column.Sequence = kind.Type(), true, &catalog.Sequence{Start: 1, Increment: 1}
+		column.Sequence.Granted = b.newSequenceACL(b.table.Namespace)
 	} else if column.Type, column.Collation, err = b.columnType(def, column.Name); err != nil {
 		return err
 	}
@@ -208,7 +209,7 @@ func (b *tableBuilder) setDefault(column *catalog.Column, c *pg.Constraint) (err
 	if c.GeneratedWhen == "a" {
 		column.Identity = catalog.IdentityAlways
 	}
-	column.Sequence, err = b.identitySequence(column.Type, c.Options)
+	column.Sequence, err = b.identitySequence(b.table.Namespace, column.Type, c.Options)
 	return err
 }
 

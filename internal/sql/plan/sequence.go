@@ -26,7 +26,7 @@ func (in *Input) Next(column *catalog.Column) *expr.Expr {
 	return expr.NewCall(next)
 }
 
-// FindSequence finds the sequence whose name a function was given. If search_path has none, it looks in public too.
+// FindSequence finds the sequence whose name a function was given.
 func FindSequence(schema *catalog.Schema, path catalog.Path, text string) (found catalog.NamedSequence, err error) {
 	parts, err := syntax.SplitName(text)
 	if err == nil && len(parts) > 1 {
@@ -35,11 +35,7 @@ func FindSequence(schema *catalog.Schema, path catalog.Path, text string) (found
 	if err != nil {
 		return found, err
 	}
-	name := schema.FindParts(path, parts)
-	if name.Namespace == catalog.Nowhere && len(parts) == 1 {
-		name = schema.Find(path, "", catalog.PublicName, name.Local)
-	}
-	return SequenceNamed(schema, name)
+	return SequenceNamed(schema, schema.FindParts(path, parts))
 }
 
 // SequenceNamed is FindSequence for a name that has been resolved.

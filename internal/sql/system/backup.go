@@ -122,6 +122,7 @@ func listDefinitions(schema *catalog.Schema, system *plan.System, counters histo
 	})
 	step(all, func(d *definitions) {
 		d.addGrants(d.schema)
+		d.addSequenceGrants()
 		d.addOwnersAndComments(d.schema)
 		d.addRoutineOptions(d.schema)
 		d.addScopeOptions()
@@ -396,6 +397,19 @@ func (d *definitions) addGrants(schema *catalog.Schema) {
 		for _, held := range slices.Sorted(maps.Keys(tables)) {
 			d.add("grant", nameOfRole(role), "GRANT %s ON %s TO %s",
 				held, strings.Join(slices.Sorted(slices.Values(tables[held])), ", "), expr.QuoteIdentifier(role.Name))
+		}
+	}
+}
+
+// addSequenceGrants sends one text for each sequence, so that a restore takes one schema version for it.
+func (d *definitions) addSequenceGrants() {
+	for _, found := range d.schema.Sequences() {
+		var statements []string
+		for role, held := range d.schema.Grantees(found.ACL()) {
+			statements = append(statements, fmt.Sprintf("GRANT %s ON SEQUENCE %s TO %s", held, d.schema.Qualified(found.FullName()), expr.QuoteIdentifier(role.Name)))
+		}
+		if statements != nil {
+			d.add("option", found.FullName(), "%s", strings.Join(statements, ";\n"))
 		}
 	}
 }

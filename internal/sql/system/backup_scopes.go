@@ -66,13 +66,17 @@ func (d *definitions) addMemberships() {
 // addDefaultPrivileges comes after the tables, which must not get them.
 func (d *definitions) addDefaultPrivileges() {
 	scopes := append(d.schema.Members(d.database.ID), d.database)
-	for _, creator := range slices.DeleteFunc(d.schema.Roles(), func(role *catalog.Role) bool { return len(role.Defaults) == 0 }) {
+	for _, creator := range slices.DeleteFunc(d.schema.Roles(), func(role *catalog.Role) bool { return len(role.Defaults)+len(role.SequenceDefaults) == 0 }) {
 		for _, t := range scopes {
 			where := map[bool]string{false: " IN SCHEMA " + d.schema.Written(t)}[t.IsDatabase()]
-			for role, held := range d.schema.Grantees(creator.Defaults[t.ID]) {
-				d.add("grant", nameOfRole(role), "ALTER DEFAULT PRIVILEGES FOR ROLE %s%s GRANT %s ON TABLES TO %s",
-					expr.QuoteIdentifier(creator.Name), where, held, expr.QuoteIdentifier(role.Name))
+			add := func(objects string, acl catalog.ACL) {
+				for role, held := range d.schema.Grantees(acl) {
+					d.add("grant", nameOfRole(role), "ALTER DEFAULT PRIVILEGES FOR ROLE %s%s GRANT %s ON %s TO %s",
+						expr.QuoteIdentifier(creator.Name), where, held, objects, expr.QuoteIdentifier(role.Name))
+				}
 			}
+			add("TABLES", creator.Defaults[t.ID])
+			add("SEQUENCES", creator.SequenceDefaults[t.ID])
 		}
 	}
 }

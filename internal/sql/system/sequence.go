@@ -51,27 +51,30 @@ func (d *Drawn) keep(id catalog.SequenceID, value int64) {
 	d.earlier[id], d.shared = value, false
 }
 
-// SequenceFor finds a sequence by the name that a function was given, if the session's user may draw from it.
-func SequenceFor(env *expr.Env, schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
+// These are the privileges of which nextval and currval need one.
+const toDraw, toRead = catalog.Usage | catalog.Update, catalog.Usage | catalog.Select
+
+// sequenceFor finds a sequence by the name that a function was given, if the session's user has one of some privileges on it.
+func sequenceFor(env *expr.Env, schema *catalog.Schema, name string, oneOf catalog.Privileges) (catalog.NamedSequence, error) {
 	found, err := plan.FindSequence(schema, sessionOf(env).Path(), name)
 	if err == nil {
-		err = sessionOf(env).User().CheckSequence(schema, found)
+		err = sessionOf(env).User().CheckSequence(schema, found, oneOf)
 	}
 	return found, err
 }
 
-// StoredSequence is SequenceFor for the name in a stored expression.
+// StoredSequence finds the sequence that a stored expression draws from, if the session's user may.
 func StoredSequence(env *expr.Env, schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
 	found, ok := schema.Sequence(catalog.StoredName(name))
 	user := sessionOf(env).User()
 	if ok && (schema.DatabaseOf(found.Record.Namespace) == schema.Database(sessionOf(env).Path().Database) || user.Role(schema).Superuser) {
-		return found, user.CheckSequence(schema, found)
+		return found, user.CheckSequence(schema, found, toDraw)
 	}
-	return SequenceFor(env, schema, name)
+	return sequenceFor(env, schema, name, toDraw)
 }
 
 func nextval(env *expr.Env, args expr.Args) (datum.Datum, error) {
-	found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
+	found, err := sequenceFor(env, schemaOf(env), args.At(0).Text(), toDraw)
 	if err := cmp.Or(sessionOf(env).CheckWritable("nextval()"), err); err != nil {
 		return datum.Null, err
 	}
@@ -81,10 +84,7 @@ func nextval(env *expr.Env, args expr.Args) (datum.Datum, error) {
 
 func (c Cluster) sequenceFunctions(sequences *catalog.Sequences) []*expr.Func {
 	setval := func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-		found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
-		if err == nil {
-			err = sessionOf(env).User().CheckOwns(schemaOf(env), found.Record)
-		}
+		found, err := sequenceFor(env, schemaOf(env), args.At(0).Text(), catalog.Update)
 		if err == nil {
 			err = c.setval(env, sequences, found, args.At(1).Int(), args.Len() == 2 || args.At(2).Bool())
 		}
@@ -105,7 +105,7 @@ func (c Cluster) sequenceFunctions(sequences *catalog.Sequences) []*expr.Func {
 }
 
 func currval(env *expr.Env, args expr.Args) (datum.Datum, error) {
-	found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
+	found, err := sequenceFor(env, schemaOf(env), args.At(0).Text(), toRead)
 	if err != nil {
 		return datum.Null, err
 	}

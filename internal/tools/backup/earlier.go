@@ -95,6 +95,26 @@ func replaceOutsideQuotes(pattern *regexp.Regexp, statement string, replace func
 	})
 }
 
+var createSequence = regexp.MustCompile(`(?s)^CREATE (?:UNLOGGED )?SEQUENCE (.+) AS \w+ START WITH `)
+
+// withOpenSequences is for a backup from before sequences had privileges, when every user could draw from one that no column owned.
+func withOpenSequences(definitions []definition) []definition {
+	owned := map[string]bool{}
+	for _, d := range definitions {
+		if d.Kind == "sequence" && strings.HasPrefix(entering.ReplaceAllString(d.Statement, ""), "ALTER SEQUENCE ") {
+			owned[d.Name] = true
+		}
+	}
+	opened := slices.Clone(definitions)
+	for _, d := range definitions {
+		prefix := entering.FindString(d.Statement)
+		if name := createSequence.FindStringSubmatch(d.Statement[len(prefix):]); name != nil && !owned[d.Name] {
+			opened = append(opened, definition{Kind: "option", Name: d.Name, Statement: prefix + "GRANT SELECT, USAGE ON SEQUENCE " + name[1] + " TO PUBLIC"})
+		}
+	}
+	return opened
+}
+
 var setvalCall = regexp.MustCompile(`(?s)^SELECT setval\((.+), (-?\d+), (\w+)\)$`)
 
 // setval is what runs for a setvalCall. Without its schema, a user's overload would run in its place, as the user who restores.

@@ -63,7 +63,7 @@ type manifest struct {
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
 	// Recorded says that the cluster had reached format version 7 before the snapshot. From then on it keeps every former
-	// definition and counter.
+	// definition and counter, and its sequences have privileges.
 	Recorded bool `json:",omitempty"`
 	// Periods are those of an increment, the newest first (period.go).
 	Periods []period `json:",omitempty"`

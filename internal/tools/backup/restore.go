@@ -70,6 +70,9 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		return Summary{}, err
 	}
 	defer c.close()
+	if !links[0].Recorded {
+		definitions = withOpenSequences(definitions)
+	}
 	full := *links[0].manifest
 	full.Definitions = definitions // whose tables are those of the full backup, and perhaps some more that were still empty
 	r := &restore{cluster: c, manifest: &full, files: links[0].files, increments: links[1:], through: through, marker: fmt.Sprint(markerPrefix, through)}

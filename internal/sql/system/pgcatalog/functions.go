@@ -215,7 +215,8 @@ func objectDescription(c call) (any, error) {
 
 func inquiries() []function {
 	return slices.Concat(
-		privilegeFunctions("has_table_privilege has_any_column_privilege has_sequence_privilege", onRelation, "text", "oid"),
+		privilegeFunctions("has_table_privilege has_any_column_privilege", onRelation, "text", "oid"),
+		privilegeFunctions("has_sequence_privilege", onSequence, "text", "oid"),
 		privilegeFunctions("has_column_privilege", onColumn, "text, text", "text, int2", "oid, text", "oid, int2"),
 		privilegeFunctions("has_schema_privilege", onNamespace, "text", "oid"),
 		privilegeFunctions("has_type_privilege", onObject(datum.RegType, "USAGE"), "text", "oid"),

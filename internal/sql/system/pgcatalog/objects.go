@@ -23,7 +23,7 @@ func (s *snapshot) addObjects() {
 		}
 	}
 	for _, found := range s.local.Sequences() {
-		r := relation{oid: uint32(found.Record.ID), name: found.Name, kind: sequenceKind, comment: found.Comment, columns: sequenceColumns, sequence: found.Sequence}
+		r := relation{oid: uint32(found.Record.ID), name: found.Name, kind: sequenceKind, comment: found.Comment, columns: sequenceColumns, sequence: &found}
 		if found.InColumn() {
 			r.oid = uint32(found.ID)
 		}
@@ -170,9 +170,9 @@ func lastValue(c call) (any, error) {
 	if r == nil || r.sequence == nil {
 		return nil, nil
 	}
-	if found, _ := c.schema.Sequence(r.table.Sibling(r.name)); c.user.CheckSequence(c.schema, found) != nil {
+	if c.user.CheckSequence(c.schema, *r.sequence, catalog.Usage|catalog.Select) != nil {
 		return nil, nil
 	}
-	value, called, err := c.node.sequences.Last(c.env.Context, r.sequence)
+	value, called, err := c.node.sequences.Last(c.env.Context, r.sequence.Sequence)
 	return choose[any](called, value, nil), err
 }

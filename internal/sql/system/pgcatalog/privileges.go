@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -51,13 +52,14 @@ func (s *snapshot) defaultACL(kind string, owner uint32) []string {
 
 // acl returns relacl, which is NULL until something has been granted.
 func (s *snapshot) acl(r *relation) (items []string) {
-	if r.table == nil || r.oid != uint32(r.table.ID) {
-		return nil
-	}
-	for _, role := range s.granteesOf(r.table) {
-		granted := lettersOf(role.Grants[r.table.ID])
-		if isPublic := role.Name == catalog.Everyone; granted != "" && (isPublic || roleOID(role) != r.owner) {
-			items = append(items, aclItem(choose(isPublic, "", role.Name), granted, s.roleName(r.owner)))
+	if r.sequence != nil {
+		items = s.aclItems(r.sequence.ACL(), r.owner)
+	} else if r.table != nil && r.oid == uint32(r.table.ID) {
+		for _, role := range s.granteesOf(r.table) {
+			granted := lettersOf(role.Grants[r.table.ID])
+			if isPublic := role.Name == catalog.Everyone; granted != "" && (isPublic || roleOID(role) != r.owner) {
+				items = append(items, aclItem(choose(isPublic, "", role.Name), granted, s.roleName(r.owner)))
+			}
 		}
 	}
 	if items == nil {
@@ -145,10 +147,28 @@ func onRelation(c call, role *catalog.Role, first int, privilege string) (any, e
 		return true, nil
 	case r.table == nil:
 		return privilege == "SELECT" && !slices.Contains(secret, r.name), nil
-	case privilege == "USAGE":
-		return r.kind == sequenceKind, nil
+	case r.sequence != nil:
+		return c.schema.PrivilegesOn(role, *r.sequence)&catalog.PrivilegeNames[strings.ToLower(privilege)] != 0, nil
 	}
 	return c.schema.Privileges(role, r.table.ID)&catalog.PrivilegeNames[strings.ToLower(privilege)] != 0, nil
+}
+
+func onSequence(c call, role *catalog.Role, first int, privilege string) (any, error) {
+	asked := catalog.PrivilegeNames[strings.ToLower(privilege)] & catalog.SequencePrivileges
+	if asked == 0 {
+		return nil, pgerr.New(pgerr.InvalidParameterValue, "unrecognized privilege type: %q", privilege)
+	}
+	r, err := c.relation(first)
+	switch {
+	case pgerr.Is(err, pgerr.UndefinedTable) && c.isHidden(c.text(first)): // as that of a hidden table's column is
+		found, err := plan.FindSequence(c.schema, c.path, c.text(first))
+		return err == nil && c.schema.PrivilegesOn(role, found)&asked != 0, err
+	case r == nil:
+		return nil, err
+	case r.sequence == nil:
+		return nil, pgerr.New(pgerr.WrongObjectType, "%q is not a sequence", r.name)
+	}
+	return c.schema.PrivilegesOn(role, *r.sequence)&asked != 0, nil
 }
 
 // isHidden reports whether a name is that of a relation which the snapshot leaves out. Any query would tell the user as much.

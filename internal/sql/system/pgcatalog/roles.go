@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/schema/catalog"
 )
@@ -18,7 +19,12 @@ func (s *snapshot) addGrantees(own *catalog.Role) {
 		}
 	}
 	for _, role := range s.roles {
-		acls = slices.AppendSeq(acls, maps.Values(role.Defaults))
+		acls = slices.AppendSeq(slices.AppendSeq(acls, maps.Values(role.Defaults)), maps.Values(role.SequenceDefaults))
+	}
+	for _, found := range s.local.Sequences() {
+		if acl := found.ACL(); len(acl.Grants) > 0 && s.schema.Owns(own, found.Record) {
+			acls = append(acls, acl)
+		}
 	}
 	for _, role := range s.schema.Roles() {
 		granted := slices.ContainsFunc(acls, func(acl catalog.ACL) bool { return acl.Grants[role.ID] != 0 })
@@ -74,15 +80,19 @@ func (s *snapshot) fillRoleSettings(w *writer) {
 func (s *snapshot) fillDefaultACLs(w *writer) {
 	const firstOID = 14 << 27 // below those of deriveOID
 	add := w.columns("oid defaclrole defaclnamespace defaclobjtype defaclacl")
-	for _, role := range s.roles {
-		for _, id := range slices.Sorted(maps.Keys(role.Defaults)) {
-			switch items := s.aclItems(role.Defaults[id], roleOID(role)); {
+	addAll := func(role *catalog.Role, kind string, defaults map[catalog.TableID]catalog.ACL) {
+		for _, id := range slices.Sorted(maps.Keys(defaults)) {
+			switch items := s.aclItems(defaults[id], roleOID(role)); {
 			case items == nil:
 			case s.scope(uint32(id), false) != nil:
-				add(firstOID+w.count, roleOID(role), uint32(id), "r", items)
+				add(firstOID+w.count, roleOID(role), uint32(id), kind, items)
 			case s.schema.ObjectByID(id) == s.schema.Database(s.path.Database):
-				add(firstOID+w.count, roleOID(role), 0, "r", append(s.defaultACL("r", roleOID(role)), items...))
+				add(firstOID+w.count, roleOID(role), 0, kind, append(s.defaultACL(strings.ToLower(kind), roleOID(role)), items...))
 			}
 		}
+	}
+	for _, role := range s.roles {
+		addAll(role, "r", role.Defaults)
+		addAll(role, "S", role.SequenceDefaults)
 	}
 }

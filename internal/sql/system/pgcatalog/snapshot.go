@@ -57,7 +57,7 @@ type relation struct {
 
 	table    *catalog.Table // the relation itself, or the table that its index or sequence belongs to; nil if it is built in
 	index    *catalog.Index
-	sequence *catalog.Sequence
+	sequence *catalog.NamedSequence
 	column   int // the attnum of the column that owns the sequence, or 0
 
 	constraints []*constraint
