@@ -17,8 +17,6 @@ var momentSeed = flag.Uint64("moment-seed", 1, "the seed of TestEachMomentOfARan
 
 // randomSteps are statements in which {a|b} is one of its choices. The cluster may refuse any of them.
 var randomSteps = []string{
-	"INSERT INTO app.t (n) SELECT nextval('app.{plain|ring|t_id_seq}') FROM generate_series(1, {1|7|60|130})",
-	"INSERT INTO app.t (n) SELECT nextval('app.ring') FROM generate_series(1, {30|70})",
 	"SELECT setval('app.{plain|ring|t_id_seq}', {1|20|90}, {true|false})",
 	"ALTER SEQUENCE app.{plain|ring|t_id_seq} {INCREMENT -1|INCREMENT 3|CYCLE|NO CYCLE|MAXVALUE 95|MAXVALUE 300 CYCLE}",
 	"{CREATE|CREATE|DROP} ROLE {ann|bob}",
@@ -36,6 +34,9 @@ var randomSteps = []string{
 	"{CREATE TRIGGER g BEFORE UPDATE ON app.t FOR EACH ROW EXECUTE FUNCTION app.f()|DROP TRIGGER g ON app.t}",
 	"{CREATE TABLE app.later (id serial)|CREATE SEQUENCE app.newer|CREATE TYPE app.mood AS ENUM ('ok')|COMMENT ON TABLE app.t IS 'x'}",
 }
+
+// randomDraws follow each step, and take the ring round several times.
+const randomDraws = "INSERT INTO app.t (n) SELECT nextval('app.{plain|ring|ring|t_id_seq}') FROM generate_series(1, {1|7|30|60})"
 
 var choiceList = regexp.MustCompile(`\{[^}]*\}`)
 
@@ -70,7 +71,7 @@ func (p position) repeats(original position) bool {
 
 func TestEachMomentOfARandomHistoryIsRestored(t *testing.T) {
 	t.Parallel()
-	const steps, stepsInARun = 36, 12
+	const steps, stepsInARun = 24, 12
 	random := rand.New(rand.NewPCG(*momentSeed, 0))
 	_, conn, chain := startChain(t, `CREATE SCHEMA app; CREATE SEQUENCE app.plain MAXVALUE 1000; CREATE SEQUENCE app.ring MAXVALUE 100 CYCLE;
 		CREATE TABLE app.t (id serial, n bigint); CREATE TABLE app.parent (id int PRIMARY KEY); INSERT INTO app.parent VALUES (1);
@@ -78,15 +79,20 @@ func TestEachMomentOfARandomHistoryIsRestored(t *testing.T) {
 		CREATE ROLE staff; CREATE ROLE ann; GRANT ALL ON app.t TO ann, staff; GRANT staff TO ann`)
 	var done, moments []string
 	var states []state
-	for len(done) < steps {
-		statement := choiceList.ReplaceAllStringFunc(randomSteps[random.IntN(len(randomSteps))], func(list string) string {
+	try := func(template string) (statement string, succeeded bool) {
+		statement = choiceList.ReplaceAllStringFunc(template, func(list string) string {
 			all := strings.Split(strings.Trim(list, "{}"), "|")
 			return all[random.IntN(len(all))]
 		})
-		if conn.Try(statement) != nil {
+		return statement, conn.Try(statement) == nil
+	}
+	for order := random.Perm(len(randomSteps)); len(done) < steps; order = append(order[1:], order[0]) {
+		statement, succeeded := try(randomSteps[order[0]])
+		if !succeeded {
 			continue
 		}
-		done, states = append(done, statement), append(states, stateOf(conn))
+		draws, _ := try(randomDraws) // the sequence may be used up
+		done, states = append(done, statement+"; "+draws), append(states, stateOf(conn))
 		moments = append(moments, conn.Text("SELECT ledgerline.snapshot()"))
 		if len(done)%stepsInARun == 0 {
 			must(backup.Backup(t.Context(), chain))

@@ -18,14 +18,14 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Columns Indexes Checks Offline Revision CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
 		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt Comment",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
-		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment",
+		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment Granted",
 		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Routines Renamed Checked Barrier",
 		reflect.TypeFor[Routine]():  "Name Params Result Set Procedure Language Body Bound BodyUses Inline Overloaded Volatility Strict Definer Settings Private Executors Leakproof Parallel Cost Rows",
 		reflect.TypeFor[Trigger]():  "ID Name Events Columns Before EachRow Function BuiltIn Args EnabledAt Disabled Comment When Reads",
 		reflect.TypeFor[Enum]():     "Values",
 		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses Sound NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin LockedAs PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
 		reflect.TypeFor[Key]():      "Expr Order Class Tokens",
-		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB MemberOf Settings Defaults Verifier Grants",
+		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB MemberOf Settings Defaults SequenceDefaults Verifier Grants",
 		reflect.TypeFor[Scope]():    "ACL OfDatabaseOwner Node",
 	} {
 		for field := range typ.Fields() {
