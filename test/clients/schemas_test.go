@@ -13,7 +13,8 @@ import (
 const ownSchemas = `
 	CREATE SCHEMA app; CREATE SCHEMA "Other"; COMMENT ON SCHEMA app IS 'ours'; GRANT USAGE ON SCHEMA app TO reader;
 	ALTER DEFAULT PRIVILEGES IN SCHEMA app GRANT SELECT ON TABLES TO reader; ALTER DEFAULT PRIVILEGES GRANT INSERT ON TABLES TO reader;
-	CREATE TYPE "Other".mood AS ENUM ('ok'); CREATE SEQUENCE "Other".s;
+	ALTER DEFAULT PRIVILEGES GRANT USAGE ON SEQUENCES TO reader;
+	CREATE TYPE "Other".mood AS ENUM ('ok'); CREATE SEQUENCE "Other".s; GRANT ALL ON SEQUENCE "Other".s TO reader;
 	CREATE TABLE t (id serial PRIMARY KEY); CREATE UNLOGGED TABLE "Other".t (id serial, n int, EXCLUDE (n WITH =) WHERE (n > 0));
 	CREATE TABLE app.t (id bigint DEFAULT nextval('"Other".s'), m "Other".mood DEFAULT 'ok', p int REFERENCES t); CREATE INDEX ON app.t (m) WHERE m = 'ok';
 	INSERT INTO t DEFAULT VALUES; INSERT INTO app.t (p) VALUES (1); INSERT INTO "Other".t (n) VALUES (5)`
