@@ -471,7 +471,7 @@ This page is generated. [README.md](README.md) says how.
 | [2465](2465-a-restore-changed-its-own-password.md) | A restore changed its own password | current |
 | [2466](2466-a-width-that-no-statement-takes.md) | A width that no statement takes | current |
 | [2467](2467-a-view-over-an-unpopulated-one.md) | A materialized view over an unpopulated one came back empty | current |
-| [2468](2468-a-setval-backwards-is-recorded.md) | A restore to before a backward setval repeated values | current |
+| [2468](2468-a-setval-backwards-is-recorded.md) | A restore to before a backward setval repeated values | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [2471](2471-a-table-between-two-runs.md) | A restore lacked a table that lived between two runs | current |
 | [2472](2472-a-time-beside-a-leap.md) | A restore to a time gave a later moment | current |
 | [2473](2473-an-increment-passed-a-change-of-type.md) | An increment passed a change of type | current |
@@ -483,6 +483,8 @@ This page is generated. [README.md](README.md) says how.
 | [2479](2479-a-row-that-is-too-wide-to-restore.md) | A row that is too wide to restore | current |
 | [4000](4000-serve-only-from-format-6.md) | Serve only from the last release's format | current |
 | [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
+| [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | current |
+| [4251](4251-sequences-have-privileges.md) | Sequences have privileges, and are found only on the path | current |
 
 ## Fault tests and the checker
 
@@ -1146,7 +1148,7 @@ This page is generated. [README.md](README.md) says how.
 | [3335](3335-others-cannot-tell-bad-input-from-a-limit.md) | OTHERS cannot tell all bad input from our limits | current |
 | [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
 | [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
-| [3342](3342-an-increment-ended-within-a-commit.md) | An increment that ended within a commit lost a dropped sequence's value | current |
+| [3342](3342-an-increment-ended-within-a-commit.md) | An increment that ended within a commit lost a dropped sequence's value | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3343](3343-a-backup-leaves-a-record.md) | An increment followed a plain backup of a copy | current |
 | [3344](3344-a-lost-manifest-looked-like-an-interruption.md) | A lost manifest looked like an interruption | current |
 | [3345](3345-a-restore-kept-a-roles-own-rights.md) | A restore kept the rights of a role that existed | current |
@@ -1211,7 +1213,7 @@ This page is generated. [README.md](README.md) says how.
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
-| [3581](3581-a-restore-repeated-a-dropped-sequence.md) | A restore to a moment repeated a dropped sequence | current |
+| [3581](3581-a-restore-repeated-a-dropped-sequence.md) | A restore to a moment repeated a dropped sequence | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3582](3582-a-dump-had-bare-trigram-names.md) | A dump had the bare names of pg_trgm | current |
 | [3583](3583-an-import-failed-a-check-of-another-zone.md) | An import failed a check that was met in another zone | current |
 | [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |
@@ -1224,7 +1226,7 @@ This page is generated. [README.md](README.md) says how.
 | [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | current |
 | [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | superseded by [4400](4400-dates-follow-postgresqls-rules.md) |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | current |
-| [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | current |
+| [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
 | [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | current |
 | [3663](3663-two-more-corners-of-trigrams.md) | Two more corners of trigrams | current |

@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
 )
@@ -17,7 +16,7 @@ import (
 
 // noteReservation follows a job's transition.
 func (p *publisher) noteReservation(j *job, now base.Timestamp) {
-	if j.Phase == reserved && j.Gate != 0 && j.ReservedAt == 0 && p.Plane.Version() >= wire.V6 {
+	if j.Phase == reserved && j.Gate != 0 && j.ReservedAt == 0 {
 		j.ReservedAt = now
 	}
 }
@@ -55,17 +54,42 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	for _, old := range edit.LostKeys(p.schema) {
 		records = append(records, history.Record{At: now, Object: old, ReservedAt: pending[old.ID].ReservedAt, LostKeys: true})
 	}
-	if len(records) == 0 || p.Plane.Version() < wire.V6 {
+	if len(records) == 0 {
 		return nil
 	}
-	err := history.Store(records, func(ops ...clientv3.Op) error {
-		_, err := p.write(ctx, []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}, ops...)
-		return err
-	})
+	err := history.Store(records, p.whileCurrent(ctx))
 	if err != nil {
 		return err
 	}
 	err = p.Clock.WaitPast(ctx, now)
 	fault.Reach("change.history-recorded")
 	return err
+}
+
+// recordFormers keeps what a restore needs of the moments before an edit. It reads the counters once the records' time
+// has passed, so they are beyond every value that has committed by then.
+func (p *publisher) recordFormers(ctx context.Context, edit *catalog.Edit, now base.Timestamp) error {
+	formers, sequences := edit.Formers(p.schema, now), edit.Redirected(p.schema)
+	if len(formers)+len(sequences) == 0 {
+		return nil
+	}
+	if err := p.Clock.WaitPast(ctx, now); err != nil {
+		return err
+	}
+	positions, err := catalog.Positions(ctx, p.Plane, sequences)
+	if err != nil {
+		return err
+	}
+	for _, position := range positions {
+		formers = append(formers, catalog.Former{At: now, Counter: &position})
+	}
+	return history.Store(formers, p.whileCurrent(ctx))
+}
+
+// whileCurrent returns a function that commits writes, unless another version has been published.
+func (p *publisher) whileCurrent(ctx context.Context) func(...clientv3.Op) error {
+	return func(ops ...clientv3.Op) error {
+		_, err := p.write(ctx, []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}, ops...)
+		return err
+	}
 }

@@ -186,6 +186,9 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 				edit.SetFoundedBefore7()
 			}
 		}
+		if err := p.recordFormers(ctx, edit, now.Latest); err != nil {
+			return moved, err
+		}
 		if err := p.recordHistory(ctx, edit, pending, now.Latest); err != nil {
 			return moved, err
 		}

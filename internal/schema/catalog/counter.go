@@ -14,8 +14,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
-	"ledgerline/internal/base/wire"
+	"ledgerline/internal/base"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport"
@@ -77,10 +78,9 @@ type Sequences struct {
 	etcd      clientv3.KV
 	transport *transport.Transport
 	clock     *clock.Clock
-	version   func() wire.Version // of the cluster
-	holder    uint64              // names this process in a counter
-	setvals   atomic.Uint64       // the highest count that it has seen in a schema
-	blocks    sync.Map            // SequenceID → *block
+	holder    uint64        // names this process in a counter
+	setvals   atomic.Uint64 // the highest count that it has seen in a schema
+	blocks    sync.Map      // SequenceID → *block
 	lease     serverLease
 }
 
@@ -93,6 +93,8 @@ type block struct {
 	serial     uint64 // changes whenever those do
 	size       int64
 	reservedAt time.Time
+
+	cycleRecords *rate.Limiter // see counter_position.go
 
 	sequence *Sequence // the definition that it was reserved under
 	epoch    uint64
@@ -130,7 +132,7 @@ func (b *block) takeBack(g grant) {
 
 // NewSequences returns a node's source of sequence values.
 func NewSequences(plane *control.Plane, t *transport.Transport, c *clock.Clock) *Sequences {
-	s := &Sequences{etcd: plane, transport: t, clock: c, version: plane.Version, holder: max(rand.Uint64(), manyHolders+1)}
+	s := &Sequences{etcd: plane, transport: t, clock: c, holder: max(rand.Uint64(), manyHolders+1)}
 	s.lease.etcd, s.lease.key = plane, leaseKey(t.Self())
 	counterMethod.Handle(t, s.serve)
 	return s
@@ -234,7 +236,7 @@ func (s *Sequences) refill(ctx context.Context, sequence *Sequence, b *block, wa
 	}
 	wanted = min(max(wanted, minBlock), maxBlock)
 	var first, size int64
-	c, err := s.update(ctx, sequence, func(c *counter) (err error) {
+	c, err := s.update(ctx, sequence, b, sequence.Cycle && b.mayRecordCycle(), func(c *counter) (err error) {
 		first = c.Last
 		if c.Called {
 			first, err = sequence.after(c.Last)
@@ -264,17 +266,28 @@ func (s *Sequences) read(ctx context.Context, sequence *Sequence) (c counter, re
 }
 
 // update changes a counter atomically, and returns its new value. It may call change several times.
-func (s *Sequences) update(ctx context.Context, sequence *Sequence, change func(*counter) error) (counter, error) {
+// If records is set, the same transaction stores the counter's former position, less what is left of the node's block.
+func (s *Sequences) update(ctx context.Context, sequence *Sequence, b *block, records bool, change func(*counter) error) (c counter, err error) {
+	var at base.Timestamp
+	if records {
+		if at, err = s.passedTime(ctx); err != nil {
+			return c, err
+		}
+	}
 	key := sequence.ID.key()
 	c, revision, err := s.read(ctx, sequence)
 	for err == nil {
+		former := Former{At: at, Counter: &Position{sequence.ID, s.lastUsed(c, b), c.Called, revision}}
 		if err := change(&c); err != nil {
 			return c, err
 		}
 		value, _ := json.Marshal(c) // it has only plain fields
+		writes := []clientv3.Op{clientv3.OpPut(key, string(value))}
+		if records {
+			writes = append(writes, putRecord(former.Key(), former))
+		}
 		var reply *clientv3.TxnResponse
-		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).
-			If(unchanged(key, revision)).Then(clientv3.OpPut(key, string(value))).Else(clientv3.OpGet(key)).Commit)
+		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).If(unchanged(key, revision)).Then(writes...).Else(clientv3.OpGet(key)).Commit)
 		if err != nil || reply.Succeeded {
 			break
 		}
@@ -314,7 +327,7 @@ func (s *Sequences) Set(ctx context.Context, sequence *Sequence, value int64, ca
 
 // askHolder puts a request to the node whose block this one draws from.
 func (s *Sequences) askHolder(ctx context.Context, sequence *Sequence, r *counterRequest) (reply *counterReply, err error) {
-	if s.ordered(sequence) {
+	if sequence.ordered() {
 		return s.ask(ctx, r)
 	}
 	err = s.withBlock(ctx, sequence.ID, func(b *block) error {
@@ -338,15 +351,15 @@ func (s *Sequences) answer(ctx context.Context, r *counterRequest, b *block) (re
 		reply.Values.First, reply.Called = s.lastUsed(c, b), c.Called
 	case releaseBlock:
 		defer b.empty()
-		c, err = s.update(ctx, sequence, func(c *counter) error {
+		c, err = s.update(ctx, sequence, b, false, func(c *counter) error {
 			c.Last = s.lastUsed(*c, b)
 			return nil
 		})
 		reply.Values.First = c.Last
 	case setLast:
-		b.empty()
+		defer b.empty()
 		reply.Values.Count = b.lent
-		_, err = s.update(ctx, sequence, func(c *counter) error {
+		_, err = s.update(ctx, sequence, b, true, func(c *counter) error {
 			switch {
 			case c.Epoch == r.Epoch: // the write has been made, and only its reply was lost
 			case cmp.Or(c.Holder, s.holder) != s.holder:
@@ -389,7 +402,7 @@ func (s *Sequences) Last(ctx context.Context, sequence *Sequence) (value int64, 
 // Release gives back what it can of the block that this node draws from, and leaves the counter in a form that does not depend
 // on the sequence's definition. It comes before a change of that.
 func (s *Sequences) Release(ctx context.Context, sequence *Sequence) (last int64, err error) {
-	if !s.ordered(sequence) && s.version() >= wire.V6 { // it may lose its CACHE, and its last server must not go on with an old block
+	if !sequence.ordered() { // it may lose its CACHE, and its last server must not go on with an old block
 		if _, err := s.ask(ctx, requestFor(dropBlock, sequence)); err != nil {
 			return 0, err
 		}

@@ -34,6 +34,9 @@ type Sequence struct {
 	Restart  *int64     `json:",omitzero"` // the counter's first value, if that is not Start
 	OwnedBy  *ColumnRef `json:",omitzero"` // if it is an object of its own, and is dropped with a column
 	Comment  string     `json:",omitzero"`
+
+	// Granted is set only since wire.V7. NamedSequence.ACL says what its absence means.
+	Granted *ACL `json:",omitempty"`
 }
 
 // A ColumnRef names a column for good.
@@ -295,6 +298,9 @@ func (t *Table) DetachSequence(slot int) *Table {
 func (e *Edit) Setval(v *Setval) {
 	e.next.setvals, e.head = e.next.setvals+1, true
 	if e.next.HasCounter(v.Sequence) {
-		e.setval = v
+		if e.setvals == nil {
+			e.setvals = map[SequenceID]*Setval{}
+		}
+		e.setvals[v.Sequence] = v
 	}
 }
