@@ -13,8 +13,8 @@ import (
 // backup that lists no extension is restored under ledgerline.implied_extensions, and then gets each that has no twin.
 var impliedExtensions = []string{"btree_gin", "pg_stat_statements", "pg_trgm", "pgcrypto", `"uuid-ossp"`}
 
-func (m *manifest) listsExtensions() bool {
-	return slices.ContainsFunc(m.Definitions, func(d definition) bool { return d.Kind == "extension" })
+func listsExtensions(definitions []definition) bool {
+	return slices.ContainsFunc(definitions, func(d definition) bool { return d.Kind == "extension" })
 }
 
 // dropImpliedExtensions makes room for twins in the main database. An earlier try may have made what needs an extension.

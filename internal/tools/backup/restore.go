@@ -65,7 +65,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing has been written", err)
 	}
-	options.impliesExtensions = !links[len(links)-1].listsExtensions()
+	options.impliesExtensions = !listsExtensions(definitions)
 	c, err := open(ctx, options)
 	if err != nil {
 		return Summary{}, err
