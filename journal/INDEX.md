@@ -111,6 +111,7 @@ This page is generated. [README.md](README.md) says how.
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
 | [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
 | [2764](2764-four-waits-that-stay.md) | Four known bugs of schema changes that stay | current. All are open. These are arguments, and no code was tried |
+| [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 

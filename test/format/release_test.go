@@ -122,6 +122,10 @@ func TestTheDirectoryOfEveryReleaseOpens(t *testing.T) {
 		expectRows(t, conn, release)
 		c.AwaitNewest()
 		conn.Do("SELECT ledgerline.wait_job(id) FROM ledgerline.jobs WHERE statement LIKE 'CREATE%unfinished%'")
+		// The side log spans all the time since the directory was stored, which must not take a pass for each minute.
+		if passes := c.Node(1).Point("catchup.read").Hits(); passes > 100 {
+			t.Errorf("the builds have made %d passes over their side logs", passes)
+		}
 		expect(t, conn, "SELECT count(*) FROM ledgerline.shards", "3")
 		expectSound(t, conn, "unfinished")
 		conn.Fails(pgerr.UniqueViolation, "INSERT INTO orders (placed) SELECT placed FROM orders WHERE id = 7")
