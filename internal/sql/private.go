@@ -245,6 +245,7 @@ func (s *privateStatement) run(ctx context.Context, isJob bool) (command string,
 		return "", err
 	}
 	s.applied = true
+	txn.NoteTruncation(s.schema, c.Truncated)
 	if c.DropAtCommit != 0 {
 		s.dropAtCommit(c.DropAtCommit)
 	}
@@ -446,7 +447,9 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	t, text := b.txn, b.ddlText
 	t.KeepShut(b.locks.Fenced())
 	t.GuardCopies(b.locks.Fenced())
-	t.MarkDiscardedRows()
+	if err := t.TranscribeDDL(ctx); err != nil {
+		return err
+	}
 	if len(b.channels.notified) > 0 {
 		t.FenceDDL()
 	}

@@ -7,7 +7,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/jobs/feed"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/replication"
 	"ledgerline/internal/table"
@@ -107,10 +109,41 @@ func (s *Session) postponeEdit(ctx context.Context, database catalog.TableID, ed
 			if !isFirst { // that has made them all in one write, so no consumer finds the publication missing
 				return nil
 			}
-			return s.engine.Feed.ChangePublication(ctx, database, name, func(p *feed.Publication) (*feed.Publication, error) { return b.applyEdits(own, p) })
+			err := s.engine.Feed.ChangePublication(ctx, database, name, func(p *feed.Publication) (*feed.Publication, error) { return b.applyEdits(own, p) })
+			if err != nil {
+				return err
+			}
+			if err := s.announcePublications(ctx, database, edit.Command); err != nil {
+				return pgerr.New(pgerr.CompletionUnknown, "publication %q has changed, but some nodes may not know that yet: %v", name, err)
+			}
+			return nil
 		})
 	}
 	return nil
+}
+
+// announcePublications returns once every node knows that a database's publications have changed. It touches the database's
+// record: see feed.Service.Publishes.
+func (s *Session) announcePublications(ctx context.Context, database catalog.TableID, command string) error {
+	c := schemaChange{jobs: s.engine.Jobs}
+	_, err := c.runJob(ctx, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+		schema, err := planner{engine: s.engine}.confirmedSchema(ctx)
+		if err != nil {
+			return 0, err
+		}
+		edit, t := schema.EditPrivately(nil), s.engine.Tables.Begin(txn.ReadCommitted, false)
+		defer t.Rollback()
+		edit.Touch(database)
+		if err := t.SetSchema(edit.Schema()); err != nil {
+			return 0, err
+		}
+		id, _, err := jobs.Commit(ctx, command, t, edit.Schema())
+		return id, err
+	})
+	if pgerr.Is(err, pgerr.SerializationFailure) { // another has changed the record first, and some nodes may not have that yet
+		return s.announcePublications(ctx, database, command)
+	}
+	return err
 }
 
 // IsListed implements ddl.PublishingSession.

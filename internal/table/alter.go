@@ -232,6 +232,9 @@ func (s *Statement) Alter(ctx context.Context, old *catalog.Table, a *catalog.Al
 	if buffered == nil {
 		return nil
 	}
+	if a.Rewrites(old) {
+		defer s.txn.noteCopies(b.Len())
+	}
 	stored, row := make([]datum.Datum, len(target.Columns)), make([]datum.Datum, len(target.Columns))
 	for _, w := range slices.Collect(b.Outcome(buffered)) {
 		if w.Row == nil {

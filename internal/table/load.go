@@ -59,6 +59,7 @@ func (s *Statement) AlterStored(ctx context.Context, old *catalog.Table, a *cata
 		if err := l.visitStored(ctx, old, a); err != nil {
 			return ofExistingRows(err)
 		}
+		t.noteCopies(s.start)
 	}
 	if err := s.Alter(ctx, old, a); err != nil {
 		return ofExistingRows(err)

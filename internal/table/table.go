@@ -56,6 +56,8 @@ type Config struct {
 	Sequences *catalog.Sequences  // for the serial column that an ALTER TABLE adds
 	Version   func() wire.Version // of the cluster; nil means the oldest
 
+	Publications Publications
+
 	// These bound the memory of all the node's transactions together.
 	BufferBytes int64 // uncommitted writes
 	CommitBytes int64 // those of them that are on their way to the shards
@@ -75,6 +77,8 @@ type DB struct {
 	work      *quota.Quota
 	version   func() wire.Version
 	sequences *catalog.Sequences
+
+	publications Publications
 
 	writeMemory, commitMemory, scanMemory *quota.Quota // see Config
 	awaitHeap                             func(context.Context)
@@ -99,6 +103,7 @@ func New(config Config) *DB {
 		scanMemory:   quota.New(config.ScanBytes),
 		wideMemory:   quota.New(wideRowBytes(config.ScanBytes)),
 		work:         config.Work,
+		publications: config.Publications,
 
 		wideParts: quota.New(maxWideParts),
 	}

@@ -91,6 +91,7 @@ func (u *usedDefinitions) checkNotFollowed(table *catalog.Table, start int) erro
 // openToWrite returns a table's part of the write set. That knows only the first definition, so a later one is noted if it fires less.
 func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	t, u := s.txn.buffer.Open(format), &s.txn.used
+	t.NoteStatement(s.start)
 	if t.Rows() == 0 {
 		u.noteFirstWrite(t, s.schema.Published(), s.snapshot)
 	} else if !s.txn.autocommit {

@@ -12,6 +12,8 @@
 //  3. A slot keeps the GC safe point at its position, within limits. Once that has passed it, reading fails.
 //  4. Each table has one definition throughout a period. If its rows then move to another primary index,
 //     as in a TRUNCATE, the period ends with the removal of the old rows and the insertion of the new (replace.go).
+//  5. A consumer gets every write. Where a commit's outcome would hide one, the commit has also stored a transcript,
+//     which is sent in its place (transcript.go). A backup needs only the outcomes, and ignores that.
 package feed
 
 import (
@@ -41,6 +43,8 @@ type Service struct {
 	Txns   *txn.DB
 	Memory *quota.Quota
 	Spill  *spool.Space
+
+	known knownPublications
 }
 
 // list returns the records under a prefix.

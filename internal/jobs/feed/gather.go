@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -11,10 +12,12 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/storage/extsort"
+	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/expr"
 )
@@ -63,20 +66,23 @@ func onEach(ctx context.Context, shards []base.ShardID, do func(context.Context,
 // A period is the changes after a Reader's position, up to a time.
 type period struct {
 	*Reader
-	shards  []base.ShardID
-	through base.Timestamp
+	shards      []base.ShardID // of its part
+	headerShard base.ShardID
+	through     base.Timestamp
 
-	tables    map[base.IndexID]published   // by primary index
-	refilled  map[base.IndexID]published   // likewise, but as they are after the period, for the rows that are sent at its end
-	truncated []*catalog.Table             // at its end
+	tables    map[base.IndexID]published // by primary index, or by an alias (transcript.go)
+	refilled  map[base.IndexID]published // likewise, but as they are after the period, for the rows that are sent at its end
+	truncated map[step][]Relation
 	keys      map[base.IndexID][]uniqueKey // of tables
+	transcripts
 
-	mu     sync.Mutex // guards the rest while it is gathered
-	sorter *extsort.Sorter
-	bytes  int
-	env    *expr.Env
-	key    []byte
-	value  []byte
+	mu      sync.Mutex // guards the rest while it is gathered
+	sorter  *extsort.Sorter
+	extents map[base.Timestamp]Extent // that are yet to be added to the sorter
+	bytes   int
+	env     *expr.Env
+	key     []byte
+	value   []byte
 }
 
 type published struct {
@@ -85,9 +91,13 @@ type published struct {
 	operations Operations
 }
 
-func (r *Reader) newPeriod(ctx context.Context, shards []base.ShardID, through base.Timestamp) *period {
+func (t published) relation() Relation { return Relation{t.schema, t.Table.Table} }
+
+func (r *Reader) newPeriod(ctx context.Context, shards []base.ShardID, headerShard base.ShardID, through base.Timestamp) *period {
 	return &period{
-		Reader: r, shards: shards, through: through, tables: map[base.IndexID]published{}, refilled: map[base.IndexID]published{},
+		Reader: r, shards: shards, headerShard: headerShard, through: through,
+		tables: map[base.IndexID]published{}, refilled: map[base.IndexID]published{},
+		truncated: map[step][]Relation{}, extents: map[base.Timestamp]Extent{},
 		sorter: extsort.New(extsort.Config{Memory: sortBytes, Space: r.service.Spill, Yield: func() error { return admission.Yield(ctx) }}),
 		env:    &expr.Env{Meter: expr.Meter{Context: ctx, Memory: r.service.Memory.Account(0)}},
 	}
@@ -119,21 +129,73 @@ func (p *period) gather(ctx context.Context, following *catalog.Schema) error {
 		}
 	}
 	p.findKeys()
-	if err := p.fetch(ctx, slices.Collect(maps.Keys(p.tables)), shard.FromLog, p.addChange); err != nil || following == p.past.Schema {
+	indexes := slices.Collect(maps.Keys(p.tables))
+	if !p.selected.isBackup() {
+		indexes = append(indexes, store.TranscriptIndex)
+		if err := p.gatherHeaders(ctx); err != nil {
+			return err
+		}
+	}
+	if err := p.fetch(ctx, p.shards, p.request(shard.FromLog, indexes...), p.addCommitted); err != nil || following == p.past.Schema {
 		return err
 	}
 	return p.gatherReplaced(ctx, following)
 }
 
-// fetch shows visit what all shards have of some indexes, one change at a time.
-func (p *period) fetch(ctx context.Context, indexes []base.IndexID, source shard.ChangeSource, visit func(*shard.Change) error) error {
-	if len(indexes) == 0 {
+// addCommitted adds a row's outcome, or a write of a transcript.
+func (p *period) addCommitted(c *shard.Change) error {
+	if c.Index == store.TranscriptIndex {
+		return p.addWrite(c)
+	}
+	if t := p.tables[c.Index]; !p.isInPart(t, c.Key) || p.refills[refill{c.Time, c.Index}] || c.Existed && c.Exists && p.onlyFills(c) {
 		return nil
 	}
+	return p.addChange(step{at: c.Time}, 0, c)
+}
+
+// A snapshot is all the rows of some primary indexes, to be sent in one phase of a step.
+type snapshot struct {
+	step
+	phase   phase
+	indexes map[base.IndexID]base.IndexID // from each to the id or the alias under which the period has its table
+}
+
+func (p *period) gatherSnapshot(ctx context.Context, s snapshot) error {
+	request, tables := p.request(shard.FromSnapshot, slices.Collect(maps.Keys(s.indexes))...), p.tablesOf(s.phase)
+	request.Through = s.at
+	return p.fetch(ctx, p.shards, request, func(c *shard.Change) error {
+		if c.Index = s.indexes[c.Index]; !p.isInPart(tables[c.Index], c.Key) {
+			return nil
+		}
+		if s.phase == emptying {
+			c.Existed, c.Exists, c.Before, c.After = true, false, c.After, nil
+		}
+		return cmp.Or(p.count(s.at, 1, 0), p.add(s.step, s.phase, 0, c))
+	})
+}
+
+// tablesOf returns the definitions that the rows of a phase have.
+func (p *period) tablesOf(in phase) map[base.IndexID]published {
+	if in >= filling {
+		return p.refilled
+	}
+	return p.tables
+}
+
+func (p *period) request(source shard.ChangeSource, indexes ...base.IndexID) shard.ChangesRequest {
 	slices.Sort(indexes)
-	return onEach(ctx, p.shards, func(ctx context.Context, id base.ShardID) error {
-		request := shard.ChangesRequest{Shard: id, Indexes: indexes, After: p.Position, Through: p.through, Source: source}
-		if covered := p.covered[id]; source == shard.FromLog && (covered.After > p.Position || covered.Through < p.through) {
+	return shard.ChangesRequest{Indexes: indexes, After: p.Position, Through: p.through, Source: source, Dated: p.service.Plane.Version() >= wire.V7}
+}
+
+// fetch shows visit what some shards have for a request, one change at a time.
+func (p *period) fetch(ctx context.Context, shards []base.ShardID, request shard.ChangesRequest, visit func(*shard.Change) error) error {
+	if len(request.Indexes) == 0 {
+		return nil
+	}
+	return onEach(ctx, shards, func(ctx context.Context, id base.ShardID) error {
+		request := request
+		request.Shard = id
+		if covered := p.covered[id]; request.Source == shard.FromLog && (covered.After > p.Position || covered.Through < p.through) {
 			fault.Reach("feed.scan")
 			request.Source = shard.FromVersions
 		}
@@ -142,23 +204,17 @@ func (p *period) fetch(ctx context.Context, indexes []base.IndexID, source shard
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			for i := 0; err == nil && i < len(changes); i++ {
-				if p.isInPart(&changes[i]) {
-					err = visit(&changes[i])
-				}
+				err = visit(&changes[i])
 			}
 			return err
 		})
 	})
 }
 
-func (p *period) isInPart(c *shard.Change) bool {
+func (p *period) isInPart(t published, key []byte) bool {
 	if p.selected[0].Parts <= 1 {
 		return true
 	}
-	t, isOld := p.tables[c.Index]
-	if !isOld {
-		t = p.refilled[c.Index]
-	}
-	hash, _ := t.Primary.Hash(c.Key) // a key that is malformed goes to the first part
+	hash, _ := t.Primary.Hash(key) // a key that is malformed goes to the first part
 	return p.selected[0].hashes().Contains(hash)
 }

@@ -13,7 +13,7 @@ import (
 	"ledgerline/internal/storage/extsort"
 )
 
-// A handover orders the updates of one transaction so that each follows those whose unique values it takes.
+// A handover orders the updates of one step so that each follows those whose unique values it takes.
 // It sees them twice, in the same order, and knows them by their numbers in that.
 type handover struct {
 	announced, seen int32
@@ -104,7 +104,7 @@ func (h *handover) sort(takers []taker) []int32 {
 // warnOfCircles tells the operator, once for each Reader, what helps a subscriber that cannot apply the open transaction.
 func (d *delivery) warnOfCircles(keys []uniqueKey) {
 	for _, key := range keys {
-		if key.standingAt(d.at) == held && !d.hasWarned {
+		if key.standingAt(d.transaction.At) == held && !d.hasWarned {
 			d.hasWarned = true
 			slog.Warn("rows have exchanged unique values; if the subscriber reports a duplicate, publish insert, update and delete until it has passed them",
 				"slot", d.claim.Name, "index", key.Name)
@@ -116,7 +116,7 @@ func (d *delivery) warnOfCircles(keys []uniqueKey) {
 func (d *delivery) handOn(c *shard.Change) error {
 	h := &d.handover
 	if h.seen == 0 {
-		circular := h.assignTurns(d.at)
+		circular := h.assignTurns(d.transaction.At)
 		d.warnOfCircles(circular)
 		h.sorter = extsort.New(extsort.Config{Memory: readerBytes - sortBytes, Space: d.service.Spill}) // no page is on its way now
 	}

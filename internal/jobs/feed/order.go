@@ -12,13 +12,22 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// A commit keeps only the outcome for each row, and not the order of its statements. A subscriber checks unique indexes
-// row by row. So a transaction's changes are sent in phases, in which no row takes a value before another has given it up.
+// A transaction is sent in steps: those of its transcripts, if any, and then its outcome. A step has at most one change to
+// each row, in no useful order. A subscriber checks unique indexes row by row. So a step's changes are sent in phases,
+// in which no row takes a value before another has given it up.
+
+// A step without a number is the outcome.
+type step struct {
+	at         base.Timestamp
+	transcript uint64
+	number     uint32
+}
 
 type phase uint8
 
 const (
-	announcing phase = iota // an update takes some unique values; nothing is sent
+	listing    phase = iota // a transcript has written a row; nothing is sent
+	announcing              // an update takes some unique values; nothing is sent
 	deleting
 	displacing // an update gives some up; if another takes one, the row is deleted here, and later inserted
 	handingOn  // instead, if the publication cannot send that: the updates of unique values, in an order of their own (handover.go)
@@ -26,43 +35,69 @@ const (
 	inserting
 	// These replace a table's rows.
 	emptying
+	retracting // as emptying, for the rows that a transcript has written
+	forgetting // those rows are gone; nothing is sent
 	truncating
 	filling
 	completing // an update gives a row the volatile defaults of its new columns
 )
 
-func (p *period) add(in phase, c *shard.Change) error {
-	p.key = append(binary.BigEndian.AppendUint64(p.key[:0], uint64(c.Time)), byte(in))
-	p.key = append(binary.BigEndian.AppendUint32(p.key, uint32(c.Index)), c.Key...)
+// A key of the sorter begins with a time, and then one of these.
+const (
+	ofExtent = iota
+	ofTranscript
+	ofOutcome
+)
+
+// add puts a change in its place. number is that of a transcript's write, and otherwise 0.
+func (p *period) add(s step, in phase, number uint32, c *shard.Change) error {
+	be := binary.BigEndian
+	p.key = be.AppendUint64(p.key[:0], uint64(s.at))
+	if s.number == 0 {
+		p.key = append(p.key, ofOutcome, byte(in))
+	} else {
+		p.key = be.AppendUint32(be.AppendUint64(append(p.key, ofTranscript), s.transcript), s.number)
+		p.key = be.AppendUint32(append(p.key, byte(in)), number)
+	}
+	p.key = append(be.AppendUint32(p.key, uint32(c.Index)), c.Key...)
 	p.value = wire.Append(p.value[:0], c)
 	p.bytes += len(p.key) + len(p.value)
 	return p.sorter.Add(p.key, p.value)
 }
 
-func phaseOf(key []byte) phase { return phase(key[8]) }
+// placeOf reads a key that add has made.
+func placeOf(key []byte) (step, phase) {
+	be := binary.BigEndian
+	at := base.Timestamp(be.Uint64(key))
+	if key[8] == ofOutcome {
+		return step{at: at}, phase(key[9])
+	}
+	return step{at, be.Uint64(key[9:]), be.Uint32(key[17:])}, phase(key[21])
+}
 
-func (p *period) addChange(c *shard.Change) error {
+// addChange adds an insertion, an update or a deletion to each phase that needs it.
+func (p *period) addChange(s step, number uint32, c *shard.Change) error {
+	const mostMessages = 3 // a displaced row's two, and its retraction
+	if err := p.count(s.at, mostMessages, c.Follows); err != nil {
+		return err
+	}
+	c.Time = s.at
+	add := func(in phase) error { return p.add(s, in, number, c) }
 	switch operations := p.tables[c.Index].operations; {
 	case !c.Existed && operations&Insert != 0:
-		return p.add(inserting, c)
+		return add(inserting)
 	case !c.Exists && operations&Delete != 0:
-		return p.add(deleting, c)
-	case !c.Existed || !c.Exists || operations&Update == 0 || p.onlyFills(c):
+		return add(deleting)
+	case !c.Existed || !c.Exists || operations&Update == 0:
 		return nil
-	case p.canDisplace(c):
-		if freed, taken := p.uniqueValues(c); len(freed)+len(taken) > 0 {
-			for _, in := range []phase{announcing, displacing} {
-				if err := p.add(in, c); err != nil {
-					return err
-				}
-			}
-		}
-	default:
-		if freed, taken := p.uniqueValues(c); len(freed)+len(taken) > 0 {
-			return cmp.Or(p.add(announcing, c), p.add(handingOn, c))
-		}
 	}
-	return p.add(updating, c)
+	switch freed, taken := p.uniqueValues(c); {
+	case len(freed)+len(taken) == 0:
+		return add(updating)
+	case p.canDisplace(c):
+		return cmp.Or(add(announcing), add(displacing), add(updating))
+	}
+	return cmp.Or(add(announcing), add(handingOn))
 }
 
 // canDisplace reports whether an update can be sent as a deletion and an insertion.
@@ -89,129 +124,4 @@ func (p *period) onlyFills(c *shard.Change) bool {
 		}
 	}
 	return slices.Equal(known[0], known[1])
-}
-
-// A delivery passes a period's changes to a sink.
-type delivery struct {
-	*period
-	sink          Sink
-	at            base.Timestamp  // of the open transaction, or 0
-	taken         map[uint64]bool // the unique values that its updates take
-	handover      handover
-	begun         bool // the sink has been told of it
-	before, after []datum.Datum
-}
-
-func (p *period) deliver(sink Sink) error {
-	sorted, err := p.sorter.Sort()
-	if err != nil {
-		return err
-	}
-	d := delivery{period: p, sink: sink, taken: map[uint64]bool{}}
-	defer d.handover.reset()
-	for c := new(shard.Change); sorted.Next(); {
-		if err := wire.Unmarshal(sorted.Value(), c); err != nil {
-			return err
-		}
-		if err := d.moveTo(c.Time); err != nil {
-			return err
-		}
-		if err := d.take(phaseOf(sorted.Key()), c); err != nil {
-			return err
-		}
-	}
-	if err := sorted.Err(); err != nil {
-		return err
-	}
-	return d.moveTo(0)
-}
-
-// moveTo makes the transaction of a time the open one.
-func (d *delivery) moveTo(at base.Timestamp) error {
-	if at == d.at {
-		return nil
-	}
-	if d.begun {
-		if err := d.sink.Commit(); err != nil {
-			return err
-		}
-	}
-	if len(d.taken) > 0 {
-		d.taken = map[uint64]bool{}
-	}
-	d.at, d.begun = at, false
-	return nil
-}
-
-// take is given the open transaction's changes in order.
-func (d *delivery) take(in phase, c *shard.Change) error {
-	switch {
-	case in == handingOn:
-		return d.handOn(c)
-	case in != announcing:
-		return d.send(in, c)
-	case d.canDisplace(c):
-		_, taken := d.uniqueValues(c)
-		for _, value := range taken {
-			d.taken[value.hash] = true
-		}
-	default:
-		freed, taken := d.uniqueValues(c)
-		d.handover.announce(d.keys[c.Index], freed, taken)
-	}
-	return nil
-}
-
-func (d *delivery) send(in phase, c *shard.Change) (err error) {
-	if !d.begun {
-		d.begun = true
-		if err := d.sink.Begin(d.at); err != nil {
-			return err
-		}
-	}
-	switch in {
-	case truncating:
-		return d.sink.Truncate(d.past.Schema, d.truncated)
-	case displacing:
-		if !d.isDisplaced(c) {
-			return nil
-		}
-		c.Exists = false
-	case updating:
-		c.Existed = !d.isDisplaced(c)
-	case completing:
-		c.Existed, c.Before = true, c.After
-	}
-	t := d.tables[c.Index]
-	if in >= filling {
-		t = d.refilled[c.Index]
-	}
-	decode := func(exists bool, stored []byte, row *[]datum.Datum) []datum.Datum {
-		if !exists || err != nil {
-			return nil
-		}
-		*row = slices.Grow((*row)[:0], len(t.Columns))[:len(t.Columns)]
-		err = t.Decode(stored, *row)
-		return *row
-	}
-	before, after := decode(c.Existed, c.Before, &d.before), decode(c.Exists, c.After, &d.after)
-	if err != nil {
-		return err
-	}
-	if in == completing {
-		for slot := len(d.tables[c.Index].Columns); slot < len(before); slot++ {
-			if t.Columns[slot].Filled {
-				before[slot] = datum.Null
-			}
-		}
-	}
-	return d.sink.Row(t.schema, t.Table.Table, before, after)
-}
-
-func (d *delivery) isDisplaced(c *shard.Change) bool {
-	if len(d.taken) == 0 {
-		return false
-	}
-	freed, _ := d.uniqueValues(c)
-	return slices.ContainsFunc(freed, func(value uniqueValue) bool { return d.taken[value.hash] })
 }

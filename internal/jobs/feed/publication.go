@@ -122,6 +122,9 @@ func (s *Service) selectPublications(ctx context.Context, database catalog.Table
 	return chosen, nil
 }
 
+// isBackup reports whether the consumer has named no publication.
+func (s selection) isBackup() bool { return s[0].Database == everything.Database }
+
 func (s selection) operationsOn(schema *catalog.Schema, t *catalog.Table) (operations Operations) {
 	for i := range s {
 		if s[i].Has(schema, t) {

@@ -15,6 +15,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/transcript"
 	"ledgerline/internal/value/datum"
 )
 
@@ -32,11 +33,25 @@ const (
 // A Sink takes the transactions of a feed. The rows that it is given have a value for each of their
 // table's slots, and are valid only during the call.
 type Sink interface {
-	Begin(at base.Timestamp) error
+	Begin(Transaction) error
 	// Row has no before for an insertion, and no after for a deletion.
-	Row(schema *catalog.Schema, t *catalog.Table, before, after []datum.Datum) error
-	Truncate(schema *catalog.Schema, tables []*catalog.Table) error
+	Row(in Relation, before, after []datum.Datum) error
+	Truncate([]Relation) error
 	Commit() error
+}
+
+// A Transaction is the commits of one timestamp.
+type Transaction struct {
+	At base.Timestamp
+	// Number counts the slot's transactions from 1. It is 0 until every node has format 7.
+	Number uint64
+	Extent
+}
+
+// A Relation is a definition of a table, with a schema that has its namespace and its types.
+type Relation struct {
+	Schema *catalog.Schema
+	Table  *catalog.Table
 }
 
 // A Reader reads the feed from some position on. It serves one goroutine, and must be closed.
@@ -47,7 +62,9 @@ type Reader struct {
 	service      *Service
 	claim        *Claim
 	publications []string
-	span         time.Duration // of the next period
+	start        base.Timestamp // the consumer has the commits up to this, so they are read only to be counted
+	counted      uint64         // the number of the last transaction
+	span         time.Duration  // of the next period
 	covered      coverages
 	hasWarned    bool // of a circle of unique values
 
@@ -66,7 +83,11 @@ type Reader struct {
 // Read returns a Reader of some publications, or without any, of all databases. It begins after a position, or after the slot's if that is later.
 func (c *Claim) Read(ctx context.Context, after base.Timestamp, publications []string) (*Reader, error) {
 	s := c.service
-	r := &Reader{Position: max(after, c.Position()), service: s, claim: c, publications: publications, span: minSpan, covered: coverages{}}
+	from := c.progress.restart()
+	r := &Reader{Position: from.at, service: s, claim: c, publications: publications, start: after, counted: from.number, span: minSpan, covered: coverages{}}
+	if len(publications) == 0 || r.checkRetained() != nil { // a backup needs no numbers
+		r.Position = max(r.Position, after)
+	}
 	if err := r.checkRetained(); err != nil {
 		return nil, err
 	}
@@ -136,12 +157,17 @@ func (r *Reader) gatherNext(ctx context.Context) (*period, error) {
 			return nil, err
 		}
 	}
-	shards := r.service.Txns.Layout().Overlapping(r.selected[0].hashes())
-	if err := r.covered.extend(ctx, r.service, shards); err != nil {
+	layout := r.service.Txns.Layout()
+	shards, headerShard := layout.Overlapping(r.selected[0].hashes()), layout.ShardOf(transcript.HeaderHash)
+	asked := shards
+	if !slices.Contains(shards, headerShard) {
+		asked = append(slices.Clip(shards), headerShard)
+	}
+	if err := r.covered.extend(ctx, r.service, asked); err != nil {
 		return nil, err
 	}
 	through := min(r.Position.Add(r.span), r.horizon)
-	for _, id := range shards { // one scan must do for all that a log lacks
+	for _, id := range asked { // one scan must do for all that a log lacks
 		through = max(through, r.covered[id].After)
 	}
 	if through > r.horizon {
@@ -158,7 +184,7 @@ func (r *Reader) gatherNext(ctx context.Context) (*period, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := r.newPeriod(ctx, shards, through)
+	p := r.newPeriod(ctx, shards, headerShard, through)
 	if err := p.gather(ctx, following.Schema); err != nil {
 		return p, err
 	}

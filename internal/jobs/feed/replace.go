@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,7 +9,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/value/expr"
 )
 
 // This file has what DDL at the end of a period does to all of a table's rows.
@@ -16,39 +16,53 @@ import (
 // PostgreSQL sends nothing for an ALTER TABLE. We send the rows again, so that a copy stays equal. But a publication that
 // leaves out an operation has no copy: its consumer has rows that the table has not, or lacks some. It gets PostgreSQL's silence.
 
-// replaced lists primary indexes, by the phase in which all their rows are sent.
-type replaced map[phase][]base.IndexID
+// replaced is what the end of a period sends.
+type replaced struct {
+	indexes   map[phase][]base.IndexID // by the phase in which all their rows are sent
+	truncated []*catalog.Table
+}
 
-// gatherReplaced adds those rows to the sorter. following is the catalog just after the period.
+// gatherReplaced adds that to the sorter. following is the catalog just after the period.
 func (p *period) gatherReplaced(ctx context.Context, following *catalog.Schema) error {
-	indexes := replaced{}
+	r, end := replaced{indexes: map[phase][]base.IndexID{}}, step{at: p.through}
 	for _, t := range following.Tables() {
-		if err := p.noteReplaced(indexes, following, t); err != nil {
+		if err := p.noteReplaced(&r, following, t); err != nil {
 			return err
 		}
 	}
-	p.deleteInstead(indexes, following)
-	if len(p.truncated) > 0 {
-		if err := p.add(truncating, &shard.Change{Time: p.through}); err != nil {
-			return err
-		}
+	truncated, deleted := divideTruncated(p, r.truncated, func(t *catalog.Table) (catalog.TableID, []catalog.TableID) { return t.ID, following.Children(t.ID) })
+	for _, t := range deleted {
+		r.indexes[emptying] = append(r.indexes[emptying], p.include(p.tables, p.past.Schema, t))
+	}
+	var relations []Relation
+	for _, t := range truncated {
+		relations = append(relations, Relation{p.past.Schema, t})
+	}
+	if err := p.addTruncation(end, relations); err != nil {
+		return err
 	}
 	for _, in := range []phase{emptying, filling, completing} {
-		err := p.fetch(ctx, indexes[in], shard.FromSnapshot, func(c *shard.Change) error {
-			if in == emptying {
-				c.Existed, c.Exists, c.Before, c.After = true, false, c.After, nil
-			}
-			return p.add(in, c)
-		})
-		if err != nil {
+		rows := snapshot{end, in, map[base.IndexID]base.IndexID{}}
+		for _, index := range r.indexes[in] {
+			rows.indexes[index] = index
+		}
+		if err := p.gatherSnapshot(ctx, rows); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (p *period) addTruncation(in step, tables []Relation) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	p.truncated[in] = tables
+	return cmp.Or(p.count(in.at, 1, 0), p.add(in, truncating, 0, &shard.Change{}))
+}
+
 // noteReplaced decides what is sent of one table of following.
-func (p *period) noteReplaced(indexes replaced, following *catalog.Schema, t *catalog.Table) error {
+func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog.Table) error {
 	operations, old, needs := p.selected.operationsOn(following, t), p.past.TableByID(t.ID), p.past.Needs[t.ID]
 	if old != nil && old.FullName() != t.FullName() { // the transaction's rows for the table that has taken the name have been sent
 		old = old.Clone()
@@ -56,7 +70,7 @@ func (p *period) noteReplaced(indexes replaced, following *catalog.Schema, t *ca
 	}
 	send := func(in phase, as Operations) {
 		if operations&as != 0 {
-			indexes[in] = append(indexes[in], p.include(p.refilled, following, t))
+			r.indexes[in] = append(r.indexes[in], p.include(p.refilled, following, t))
 		}
 	}
 	switch _, stays := p.tables[t.Primary().ID]; {
@@ -64,39 +78,37 @@ func (p *period) noteReplaced(indexes replaced, following *catalog.Schema, t *ca
 		if t.LacksDefaults(len(old.Columns)) {
 			send(completing, Update)
 		}
+	case needs&catalog.Transcribed != 0 && !p.selected.isBackup(): // it has come with its transaction
 	case old != nil && (operations == AllOperations || needs&catalog.Emptied != 0 && operations&Truncate != 0):
-		p.truncated = append(p.truncated, old)
+		r.truncated = append(r.truncated, old)
 		send(filling, Insert)
 	case old == nil || needs&(catalog.Emptied|catalog.MustBeEmpty) != 0: // all its rows are new
 		send(filling, Insert)
-	case operations == anyRow && (needs&catalog.Written != 0 || gainsVolatileDefault(old, t)): // nothing tells what is new from the rest
-		indexes[emptying] = append(indexes[emptying], p.include(p.tables, p.past.Schema, old))
+	case operations == anyRow && (needs&catalog.Written != 0 || t.GainsVolatileDefault(old)): // nothing tells what is new from the rest
+		r.indexes[emptying] = append(r.indexes[emptying], p.include(p.tables, p.past.Schema, old))
 		send(filling, Insert)
 	case needs&catalog.Written == 0 || operations&anyRow == 0: // no row is new
-	default:
+	case p.through <= p.start: // the consumer has it
+	default: // the commit has no transcript, as it is older than format 7 or than the publication
 		return pgerr.New(pgerr.NotInPrerequisiteState, "cannot publish a transaction that has both written and rewritten table %q", t.Name).
 			WithHint("Publish insert, update and delete until it has passed. All the table's rows are then sent again.")
 	}
 	return nil
 }
 
-// gainsVolatileDefault reports whether a rewrite has added a column whose values a subscriber cannot compute.
-func gainsVolatileDefault(old, t *catalog.Table) bool {
-	return slices.ContainsFunc(t.Columns[min(len(old.Columns), len(t.Columns)):], func(c catalog.Column) bool {
-		return !c.Hidden && (c.Filled || c.Sequence != nil || c.Default != nil && c.Default.Volatility() == expr.Volatile)
-	})
-}
-
-// deleteInstead lets deletions stand for some truncations. A subscriber cannot truncate a table without those that refer to it, nor its part of one.
-func (p *period) deleteInstead(indexes replaced, following *catalog.Schema) {
-	needsDeletes := func(old *catalog.Table) bool {
-		isKept := func(r catalog.Reference) bool {
-			return !slices.ContainsFunc(p.truncated, func(t *catalog.Table) bool { return t.ID == r.Child.ID })
-		}
-		return p.selected[0].Parts > 1 || slices.ContainsFunc(following.ReferencesTo(old.ID), isKept)
+// divideTruncated finds the tables for whose truncation deletions must stand. A subscriber cannot truncate a table without
+// those that refer to it, nor its part of one. family returns a table's id, and those of its children.
+func divideTruncated[T any](p *period, tables []T, family func(T) (catalog.TableID, []catalog.TableID)) (truncated, deleted []T) {
+	isKept := func(child catalog.TableID) bool {
+		return !slices.ContainsFunc(tables, func(t T) bool { id, _ := family(t); return id == child })
 	}
-	for i := slices.IndexFunc(p.truncated, needsDeletes); i >= 0; i = slices.IndexFunc(p.truncated, needsDeletes) {
-		indexes[emptying] = append(indexes[emptying], p.include(p.tables, p.past.Schema, p.truncated[i]))
-		p.truncated = slices.Delete(p.truncated, i, i+1)
+	needsDeletes := func(t T) bool {
+		_, children := family(t)
+		return p.selected[0].Parts > 1 || slices.ContainsFunc(children, isKept)
 	}
+	for i := slices.IndexFunc(tables, needsDeletes); i >= 0; i = slices.IndexFunc(tables, needsDeletes) {
+		deleted = append(deleted, tables[i])
+		tables = slices.Delete(tables, i, i+1)
+	}
+	return tables, deleted
 }

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 )
@@ -31,6 +32,7 @@ type Slot struct {
 	Name      string
 	Database  catalog.TableID
 	Confirmed base.Timestamp // the consumer has all commits up to this
+	Count     uint64         `json:",omitzero"` // of its transactions up to there (number.go); since wire.V7
 	Temporary bool           `json:",omitzero"` // it ends with its first claim
 	Holder    Holder         `json:",omitzero"`
 }
@@ -158,11 +160,11 @@ func newHolder(pid uint32, now base.Timestamp) Holder {
 
 // A Claim is a session's sole use of a slot. It must be released.
 type Claim struct {
-	Slot      // as it was claimed
-	service   *Service
-	confirmed atomic.Int64
-	lost      atomic.Bool // another has taken or dropped the slot
-	stop      func()
+	Slot     // as it was claimed
+	service  *Service
+	progress progress
+	lost     atomic.Bool // another has taken or dropped the slot
+	stop     func()
 }
 
 // Claim claims a slot.
@@ -180,7 +182,7 @@ func (s *Service) Claim(ctx context.Context, name string, pid uint32) (*Claim, e
 }
 
 func (c *Claim) keep() *Claim {
-	c.confirmed.Store(int64(c.Confirmed))
+	c.progress.confirmed = numbered{c.Confirmed, c.Count}
 	c.stop = async.Spawn(func(ctx context.Context) {
 		for async.Sleep(ctx, claimInterval) && !c.lost.Load() {
 			c.store(ctx, func(slot *Slot) *Slot {
@@ -202,16 +204,16 @@ func (c *Claim) store(ctx context.Context, change func(*Slot) *Slot) {
 			c.lost.Store(true)
 			return nil, errClaimLost
 		}
-		slot.Confirmed = c.Position()
+		confirmed := c.progress.position()
+		if slot.Confirmed = confirmed.at; c.service.Plane.Version() >= wire.V7 {
+			slot.Count = confirmed.number
+		}
 		return change(slot), nil
 	})
 }
 
-// Position returns the time up to which the consumer has all commits.
-func (c *Claim) Position() base.Timestamp { return base.Timestamp(c.confirmed.Load()) }
-
-// Confirm advances that. One goroutine at a time may call it.
-func (c *Claim) Confirm(through base.Timestamp) { c.confirmed.Store(int64(max(through, c.Position()))) }
+// Confirm says that the consumer has all commits up to a time, which the claim's Reader has passed.
+func (c *Claim) Confirm(through base.Timestamp) { c.progress.confirm(through) }
 
 // Release frees the slot, or removes it if it is temporary.
 func (c *Claim) Release() {

@@ -66,14 +66,19 @@ func (p *period) findKeys() {
 			}
 		}
 	}
-	for primary, t := range p.tables {
-		for _, index := range t.Secondary {
-			if index.Unique && !index.Hidden && !lost[index.ID] {
-				p.keys[primary] = append(p.keys[primary], uniqueKey{index, math.MaxInt64, math.MaxInt64})
-			}
-		}
+	for primary := range p.tables {
+		p.addKeys(primary, lost)
 		if len(lost) > 0 {
 			p.keys[primary] = p.withoutRebuilds(p.keys[primary])
+		}
+	}
+}
+
+// addKeys adds the unique indexes that one of p.tables has, but for some.
+func (p *period) addKeys(table base.IndexID, but map[base.IndexID]bool) {
+	for _, index := range p.tables[table].Secondary {
+		if index.Unique && !index.Hidden && !but[index.ID] {
+			p.keys[table] = append(p.keys[table], uniqueKey{index, math.MaxInt64, math.MaxInt64})
 		}
 	}
 }

@@ -118,6 +118,7 @@ type ChangesRequest struct {
 	After, Through base.Timestamp
 	Source         ChangeSource
 	From           ChangesCursor // zero for the first page
+	Dated          bool          // each Change is to have its Follows; since wire.V7
 }
 
 // Wire implements wire.Message.
@@ -128,6 +129,9 @@ func (r *ChangesRequest) Wire(c *wire.Codec) {
 	wire.Int(c, &r.Through)
 	wire.Uint(c, &r.Source)
 	r.From.Wire(c)
+	if c.Since(wire.V7, r.Dated) {
+		c.Bool(&r.Dated)
+	}
 }
 
 // A ChangesCursor is a position among the versions, or else the key of a record in the change log, of which Done writes have been read.
@@ -157,12 +161,13 @@ func (r *ChangesReply) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Next)
 }
 
-// A Change is what a commit did to a key.
+// A Change is what a commit did to a key. A record of a transcript has its value in After, though it never Exists.
 type Change struct {
 	Index              base.IndexID
 	Time               base.Timestamp
 	Existed, Exists    bool
 	Key, Before, After []byte
+	Follows            base.Timestamp // the time of the key's previous version, if the request is Dated
 }
 
 // Wire implements wire.Message.
@@ -173,6 +178,9 @@ func (x *Change) Wire(c *wire.Codec) {
 	c.Bytes(&x.Key)
 	c.Bytes(&x.Before)
 	c.Bytes(&x.After)
+	if c.Since(wire.V7, x.Follows != 0) {
+		wire.Int(c, &x.Follows)
+	}
 }
 
 func (l *leader) changes(ctx context.Context, req *ChangesRequest) (*ChangesReply, error) {
@@ -273,7 +281,10 @@ func (p *changesPage) add(index base.IndexID, key []byte, at base.Timestamp) err
 	c := Change{Index: index, Time: at, Exists: v.Live, Key: bytes.Clone(key), After: bytes.Clone(v.Value)}
 	v, err = p.reader.Older()
 	c.Existed, c.Before = v.Live, bytes.Clone(v.Value)
-	if c.Existed || c.Exists {
+	if p.Dated {
+		c.Follows = v.Time
+	}
+	if c.Existed || c.Exists || len(c.After) > 0 {
 		p.reply.Changes, p.room = append(p.reply.Changes, c), p.room-len(c.Key)-len(c.Before)-len(c.After)
 	}
 	return err

@@ -87,55 +87,8 @@ func (t *Table) forReading(withUniqueIndexes bool) *Table {
 	return &bare
 }
 
-// WithColumnsOf returns t, for reading only, with the columns of a later definition of the same stored rows. That is nil if they are its own.
-// No new column counts as Filled, since no row outlasts that definition.
-func (t *Table) WithColumnsOf(later *Table) *Table {
-	interim, columns := t.forReading(true), later.forReading(false).Columns
-	if sameDefinition(&Table{Columns: interim.Columns}, &Table{Columns: columns}) {
-		return nil
-	}
-	for slot := len(t.Columns); slot < len(columns); slot++ {
-		columns[slot].Filled = false
-	}
-	interim.Columns = columns
-	interim.Indexes = slices.DeleteFunc(interim.Indexes, func(ix *Index) bool { return ix != t.Primary() && !ix.FitsColumnsOf(later) })
-	return interim
-}
-
-// AfterWritesUnder returns t with the columns that it has dropped since an earlier definition, which may be nil. Those are Dropped but not Hidden.
-func (t *Table) AfterWritesUnder(earlier *Table) *Table {
-	if earlier == nil {
-		return t
-	}
-	merged := *t
-	merged.Columns = slices.Clone(t.Columns)
-	for _, slot := range merged.revive(earlier.Columns) {
-		merged.Columns[slot].Dropped = true
-	}
-	return &merged
-}
-
-// BeforeDrops returns t, for reading only, with those of a published definition's columns that it has dropped, and that rows were written with.
-// That is nil if there are none.
-func (t *Table) BeforeDrops(published, written *Table) *Table {
-	interim := t.forReading(true)
-	if interim.revive(written.forReading(false).Columns[:min(len(published.Columns), len(written.Columns))]) == nil {
-		return nil
-	}
-	return interim
-}
-
-// revive puts former columns back in the place of dropped ones, unless their names are taken.
-func (t *Table) revive(former []Column) (slots []int) {
-	for slot, was := range former[:min(len(former), len(t.Columns))] {
-		if t.Columns[slot].Dropped && !was.Hidden && !slices.ContainsFunc(t.Columns, func(c Column) bool { return !c.Hidden && c.Name == was.Name }) {
-			t.Columns[slot], slots = was, append(slots, slot)
-		}
-	}
-	return slots
-}
-
-// ForRow returns t as a row of the change feed has it. A column that was dropped between a transaction's writes is left out if the row has no value there.
+// ForRow returns t as a row of the change feed has it. It changes only a Change.Interim, which the history may have from format 6.
+// There a column that was dropped between a transaction's writes is left out if the row has no value there.
 // But without a key, a subscriber needs the old row's value to find it. An update after the drop keeps that value, so its NULL was written.
 func (t *Table) ForRow(before, after []datum.Datum) *Table {
 	own := t

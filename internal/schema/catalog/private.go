@@ -71,8 +71,10 @@ const (
 	// Emptied says that the index has none of the table's former rows, and Written that the transaction has also written the table.
 	Emptied
 	Written
-	// Discarded says that the commit stores rows in the index that it gives up, for the change feed.
+	// Discarded says that the commit stores rows in the index that it gives up, for the change feed. Only format 6 sets it.
 	Discarded
+	// Transcribed comes with a new primary index, and says that the commit's transcript tells the feed of that. Since wire.V7.
+	Transcribed
 )
 
 // IsPrivate reports whether s is a transaction's own.

@@ -38,6 +38,8 @@ type Context struct {
 	Alteration *catalog.Alteration
 	// Fill is an INSERT that the caller must run, under the new schema, to finish the statement.
 	Fill *pg.Node
+	// Truncated has the tables that the statement has emptied, as they were before.
+	Truncated []*catalog.Table
 
 	// Temporary returns the name that the session's temporary namespace has or is to have, and its node.
 	Temporary func() (string, base.NodeID, error)

@@ -122,6 +122,7 @@ func (c *Context) truncate(s *pg.TruncateStmt) error {
 		tables = append(tables, t)
 	}
 	tables, err := c.truncatedWith(tables, cascades(s.Behavior))
+	c.Truncated = tables
 	for _, t := range tables {
 		c.Edit.Truncate(t.ID, s.RestartSeqs, 0)
 		c.Edit.Require(t.ID, catalog.Emptied)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/jobs/feed"
 )
 
 // An LSN is a position in PostgreSQL's log. Here a commit's record begins at its timestamp, and is one byte long.
@@ -16,6 +17,21 @@ func After(through base.Timestamp) LSN { return LSN(through) + 1 }
 
 // through is the inverse of After.
 func (l LSN) through() base.Timestamp { return base.Timestamp(min(max(l, 1), 1<<63) - 1) }
+
+// firstChange returns the position of a transaction's first change. That leaves room for the others up to the commit,
+// but is above the changes that earlier transactions have made to the same rows.
+func firstChange(t feed.Transaction) LSN {
+	return max(After(t.At)-LSN(t.Changes), After(t.Follows))
+}
+
+// xidOf returns a transaction's id. As in PostgreSQL, ids rise, begin at 3, and wrap after 32 bits.
+func xidOf(t feed.Transaction) uint32 {
+	const first = 3
+	if t.Number == 0 {
+		return max(uint32(t.At), first)
+	}
+	return uint32(first + (t.Number-1)%(1<<32-first))
+}
 
 func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint32(l>>32), uint32(l)) }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 )
@@ -20,7 +21,7 @@ type encoder struct {
 	keysOnly  bool // it ignores REPLICA IDENTITY
 	described map[catalog.TableID]*description
 	at        base.Timestamp // of the open transaction
-	changes   int            // how many it has had
+	next      LSN            // of its next change
 	buffer    []byte
 }
 
@@ -32,19 +33,21 @@ type description struct {
 	key     []int // the slots that identify a row, or nil if all do
 }
 
-// send gives each change a position of its own below its commit's, as some clients tell changes apart by that.
+// send sends a change. Changes have rising positions, since consumers order them by those. None is beyond its commit's,
+// or a consumer could name that position before it has the whole transaction.
 func (e *encoder) send(message []byte) error {
 	e.buffer = message[:0]
-	return e.out.data(LSN(e.at)-LSN(e.changes), message, false)
+	position := e.next
+	e.next = min(e.next+1, LSN(e.at))
+	return e.out.data(position, message, false)
 }
 
 func appendString(b []byte, s string) []byte { return append(append(b, s...), 0) }
 
-func (e *encoder) Begin(at base.Timestamp) error {
-	e.at, e.changes = at, 0
-	const firstXID = 3
-	xid := max(uint32(at), firstXID)
-	return e.send(be.AppendUint32(appendTime(be.AppendUint64(append(e.buffer, 'B'), uint64(at)), at.Time()), xid))
+func (e *encoder) Begin(t feed.Transaction) error {
+	e.at, e.next = t.At, firstChange(t)
+	message := be.AppendUint32(appendTime(be.AppendUint64(append(e.buffer, 'B'), uint64(t.At)), t.At.Time()), xidOf(t))
+	return e.out.data(e.next, message, false)
 }
 
 func (e *encoder) Commit() error {
@@ -103,11 +106,12 @@ func visibleColumns(t *catalog.Table) (n uint16) {
 	return n
 }
 
-func (e *encoder) Row(schema *catalog.Schema, t *catalog.Table, before, after []datum.Datum) error {
+func (e *encoder) Row(in feed.Relation, before, after []datum.Datum) error {
+	t := in.Table
 	if after != nil {
 		t = t.ForRow(before, after)
 	}
-	d, err := e.describe(schema, t)
+	d, err := e.describe(in.Schema, t)
 	if err != nil {
 		return err
 	}
@@ -130,7 +134,6 @@ func (e *encoder) Row(schema *catalog.Schema, t *catalog.Table, before, after []
 	if after != nil {
 		b = e.appendTuple(append(b, 'N'), t, after, nil)
 	}
-	e.changes++
 	return e.send(b)
 }
 
@@ -155,14 +158,13 @@ func (e *encoder) appendTuple(b []byte, t *catalog.Table, row []datum.Datum, onl
 	return b
 }
 
-func (e *encoder) Truncate(schema *catalog.Schema, tables []*catalog.Table) error {
+func (e *encoder) Truncate(tables []feed.Relation) error {
 	b := append(be.AppendUint32([]byte{'T'}, uint32(len(tables))), 0)
 	for _, t := range tables {
-		if _, err := e.describe(schema, t); err != nil {
+		if _, err := e.describe(t.Schema, t.Table); err != nil {
 			return err
 		}
-		b = be.AppendUint32(b, uint32(t.ID))
+		b = be.AppendUint32(b, uint32(t.Table.ID))
 	}
-	e.changes++
 	return e.send(b)
 }

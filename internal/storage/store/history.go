@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
@@ -42,7 +41,7 @@ func (r *Reader) History(from Position, safePoint, until base.Timestamp, maxByte
 	r.bounded = true
 	var last *Position // the version that has used up maxBytes
 	for more := r.iter.First(); more; {
-		index := base.IndexID(binary.BigEndian.Uint32(r.iter.Key()[recordHeaderLen:]))
+		index := indexOf(r.iter.Key())
 		v, err := r.version()
 		if err != nil {
 			return nil, err

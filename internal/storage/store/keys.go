@@ -19,6 +19,13 @@ const GateIndex base.IndexID = 1 << 31
 // tombstones. Each key begins with the hash that picks its shard. It is in use since wire.V3.
 const ReferenceIndex = GateIndex + 1
 
+// These hold the writes and the headers of transcripts (package transcript), which are only ever tombstones that
+// have values. Each key begins with the hash that picks its shard. They are in use since wire.V7.
+const (
+	TranscriptIndex = ReferenceIndex + 1 + iota
+	TranscriptHeaderIndex
+)
+
 const (
 	versionKind = 'v'
 
@@ -113,6 +120,10 @@ func bareOf(stored []byte) []byte { return stored[:len(stored)-suffixLen] }
 func keyOf(stored []byte) []byte { return keyOfBare(bareOf(stored)) }
 
 func keyOfBare(bare []byte) []byte { return bare[versionHeaderLen : len(bare)-1] }
+
+func indexOf(stored []byte) base.IndexID {
+	return base.IndexID(binary.BigEndian.Uint32(stored[recordHeaderLen:]))
+}
 
 func timeOf(stored []byte) base.Timestamp {
 	return base.Timestamp(^binary.BigEndian.Uint64(stored[len(stored)-suffixLen:]))

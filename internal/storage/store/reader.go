@@ -99,7 +99,7 @@ func (r *Reader) seek(index base.IndexID, key []byte, at base.Timestamp) bool {
 func (r *Reader) version() (v Version, err error) {
 	stored := r.iter.Key()
 	v = Version{Key: keyOf(stored), Time: timeOf(stored), Live: isLive(stored)}
-	if v.Live {
+	if v.Live || indexOf(stored) >= TranscriptIndex {
 		v.Value, err = r.iter.ValueAndErr()
 		r.store.NoteValue(v.Value)
 	}

@@ -95,6 +95,7 @@ type Table struct {
 	latest       rowFinder
 	overlays     map[base.IndexID]*overlay
 	checked      []Check // in the order of their writes, and never empty
+	statements   []int32 // see NoteStatement
 
 	// Storage for a transaction that writes one row, which saves allocations.
 	firstCheck  [1]Check

@@ -43,9 +43,10 @@ func (l *writeLog) pop() Write {
 // A rowFinder knows where in a log each of a table's rows was last written.
 // Most loads bring their keys in order, and those need no map.
 type rowFinder struct {
-	rising []int32          // first writes, each with a greater key than the one before
-	others map[string]int32 // all other writes; it takes precedence over rising
-	rows   int
+	rising  []int32          // first writes, each with a greater key than the one before
+	others  map[string]int32 // all other writes; it takes precedence over rising
+	rows    int
+	repeats int // the writes that follow another of their row
 }
 
 // find returns the position of a row's last write, or None.
@@ -77,6 +78,8 @@ func (f *rowFinder) add(log *writeLog, w *Write) {
 			f.rising = append(f.rising, int32(log.len))
 			return
 		}
+	} else {
+		f.repeats++
 	}
 	if f.others == nil {
 		f.others = map[string]int32{}
@@ -88,6 +91,7 @@ func (f *rowFinder) add(log *writeLog, w *Write) {
 func (f *rowFinder) remove(log *writeLog, w *Write) {
 	if w.previous != None {
 		f.others[string(w.Key)] = w.previous
+		f.repeats--
 		return
 	}
 	f.rows--

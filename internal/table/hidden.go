@@ -1,0 +1,200 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/writeset"
+)
+
+// This file finds the published tables of which a commit would hide a write. Each gets a transcript (transcriber.go).
+
+// Publications knows which tables a change feed may be sending.
+type Publications interface {
+	// Publishes reports whether a publication has a table. It knows every one that was made before the schema's version.
+	Publishes(ctx context.Context, schema *catalog.Schema, t *catalog.Table) (bool, error)
+}
+
+// ddlHistory is what a transaction's DDL has done between its writes. A savepoint keeps an earlier one, so its lists are
+// only ever copied and extended.
+type ddlHistory struct {
+	eras        []era
+	truncations []truncation
+	copies      []writeRange      // the writes with which rewrites have copied rows
+	transcribed []catalog.TableID // see TranscribeDDL
+}
+
+// An era is the writes to one primary index under a definition that the transaction has then changed or dropped.
+type era struct {
+	rows       *writeset.Table
+	end        int // a position
+	writes     int // how many the index had by then
+	definition catalog.Excerpt
+}
+
+// A truncation is one TRUNCATE, with the definitions that its tables had.
+type truncation struct {
+	position int
+	tables   []catalog.Excerpt
+}
+
+type writeRange struct{ from, to int }
+
+// endEras follows a DDL statement.
+func (h *ddlHistory) endEras(b *writeset.Buffer, before, after *catalog.Schema) {
+	for _, rows := range b.Tables() {
+		was, _ := before.IndexByID(rows.Primary.ID)
+		if was == nil || rows.Rows() == 0 || before.IsTemporary(was.Namespace) {
+			continue
+		}
+		if is := after.TableByID(rows.ID); is != nil && (!after.Drafts(is.ID) || is.IsSentLike(was)) {
+			continue
+		}
+		if !slices.ContainsFunc(h.eras, func(e era) bool { return e.rows == rows && e.writes == rows.Writes() }) {
+			h.eras = append(slices.Clip(h.eras), era{rows, b.Len(), rows.Writes(), before.Excerpt(was)})
+		}
+	}
+}
+
+// NoteTruncation follows SetSchema. emptied has the tables of the earlier schema that the statement has truncated, if any.
+func (t *Txn) NoteTruncation(before *catalog.Schema, emptied []*catalog.Table) {
+	noted := truncation{position: t.buffer.Len()}
+	for _, table := range emptied {
+		if !before.IsTemporary(table.Namespace) {
+			noted.tables = append(noted.tables, before.Excerpt(table))
+		}
+	}
+	if h := &t.ddl.history; len(noted.tables) > 0 {
+		h.truncations = append(slices.Clip(h.truncations), noted)
+	}
+}
+
+// noteCopies says that a rewrite has made the writes from a position on. They are no statement's own.
+func (t *Txn) noteCopies(from int) {
+	if h := &t.ddl.history; from < t.buffer.Len() {
+		h.copies = append(slices.Clip(h.copies), writeRange{from, t.buffer.Len()})
+	}
+}
+
+func (h *ddlHistory) hasEra(id catalog.TableID) bool {
+	return slices.ContainsFunc(h.eras, func(e era) bool { return e.rows.ID == id })
+}
+
+// truncated returns the tables that any TRUNCATE has named.
+func (h *ddlHistory) truncated() (ids []catalog.TableID) {
+	for _, truncation := range h.truncations {
+		for _, table := range truncation.tables {
+			ids = append(ids, table.Table().ID)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
+}
+
+// hidesWrite reports whether the commit's outcome would lack one of the writes to a primary index, or would have it
+// only among the rows that a rewrite has copied.
+func (d *privateDDL) hidesWrite(rows *writeset.Table) bool {
+	if rows.Rows() == 0 || rows.Writes() > rows.Rows() || d.history.hasEra(rows.ID) {
+		return rows.Rows() > 0
+	}
+	shared := d.schema.Published().TableByID(rows.ID)
+	return shared != nil && shared.Primary().ID != rows.Primary.ID && !d.schema.Truncates(rows.ID) && !d.schema.MustBeEmpty(rows.ID)
+}
+
+// redefines reports whether the DDL has made, changed or dropped a table that the transaction has written. d may be nil.
+func (d *privateDDL) redefines(id catalog.TableID) bool {
+	return d != nil && (d.schema.Drafts(id) || d.history.hasEra(id))
+}
+
+// isPublished reports whether a publication has a table before or after the transaction's DDL, or had it meanwhile.
+func (t *Txn) isPublished(ctx context.Context, id catalog.TableID) (published bool, err error) {
+	for _, schema := range []*catalog.Schema{t.ddl.schema.Published(), t.ddl.schema} {
+		if table := schema.TableByID(id); table != nil && !published && err == nil {
+			published, err = t.db.publications.Publishes(ctx, schema, table)
+		}
+	}
+	if t.ddl.schema.Published().TableByID(id) != nil || t.ddl.schema.TableByID(id) != nil {
+		return published, err
+	}
+	i := slices.IndexFunc(t.buffer.Tables(), func(rows *writeset.Table) bool { return rows.ID == id })
+	if i < 0 {
+		return false, nil
+	}
+	// The transaction has both made and dropped the table, and perhaps its namespace too.
+	table, schema := t.buffer.Tables()[i].Table.Table, t.ddl.schema
+	for _, e := range t.ddl.history.eras {
+		if e.rows.ID == id && schema.Scope(table.Namespace) == nil {
+			schema = e.definition.Schema()
+		}
+	}
+	return t.db.publications.Publishes(ctx, schema, table)
+}
+
+// TranscribeDDL comes before the commit of DDL. It chooses which of the tables that this redefines get a transcript.
+// That cannot wait for an attempt, since the catalog's history must tell of it.
+func (t *Txn) TranscribeDDL(ctx context.Context) error {
+	h, chosen := &t.ddl.history, []catalog.TableID(nil)
+	choose := func(id catalog.TableID) error {
+		published, err := t.isPublished(ctx, id)
+		if published && !slices.Contains(chosen, id) {
+			chosen = append(chosen, id)
+		}
+		return err
+	}
+	for _, rows := range t.buffer.Tables() {
+		if t.ddl.redefines(rows.ID) && t.ddl.hidesWrite(rows) {
+			if err := choose(rows.ID); err != nil {
+				return err
+			}
+		}
+	}
+	if !t.db.reached(wire.V7) {
+		if slices.ContainsFunc(chosen, h.hasEra) {
+			return pgerr.Unsupported("a transaction that writes a published table and then changes it, before every node is upgraded,")
+		}
+		return nil
+	}
+	// A subscriber must truncate a table in the same message as those that refer to it.
+	if truncated := h.truncated(); slices.ContainsFunc(truncated, func(id catalog.TableID) bool { return slices.Contains(chosen, id) }) {
+		for _, id := range truncated {
+			if err := choose(id); err != nil {
+				return err
+			}
+		}
+	}
+	h.transcribed = chosen
+	return nil
+}
+
+// markTranscribed has the catalog's history say for which tables the feed must send no refill of its own.
+func (h *ddlHistory) markTranscribed(published *catalog.Schema, changes []catalog.Change) []catalog.Change {
+	for i, c := range changes {
+		if slices.Contains(h.transcribed, c.ID) && c.New != nil && c.Base != 0 && c.New.Primary().ID != published.TableByID(c.ID).Primary().ID {
+			changes[i].Needs |= catalog.Transcribed
+		}
+	}
+	return changes
+}
+
+// chooseTranscribed sets c.transcribed, for the attempt's schema.
+func (c *commit) chooseTranscribed(ctx context.Context) error {
+	c.transcribed = nil
+	if c.ddl != nil {
+		c.transcribed = slices.Clip(c.ddl.history.transcribed)
+	}
+	for _, rows := range c.buffer.Tables() {
+		if rows.Writes() == rows.Rows() || c.ddl.redefines(rows.ID) || !c.db.reached(wire.V7) {
+			continue
+		}
+		published, err := c.db.publications.Publishes(ctx, c.schema, c.schema.TableByID(rows.ID))
+		if err != nil {
+			return err
+		}
+		if published {
+			c.transcribed = append(c.transcribed, rows.ID)
+		}
+	}
+	return nil
+}
