@@ -33,10 +33,13 @@ type consumer struct {
 	position pglogrepl.LSN // it has all commits before this
 	conn     *pgconn.PgConn
 	tables   map[uint32]string
+	watch    func(pglogrepl.LSN, pglogrepl.Message) // if set, it is shown each message
 }
 
-func (c *consumer) tryStart(n *testcluster.Node) (err error) {
-	if c.conn, err = pgconn.Connect(c.t.Context(), n.DSN+"&replication=database"); err != nil {
+func (c *consumer) tryStart(n *testcluster.Node) error { return c.tryConnect(n.DSN) }
+
+func (c *consumer) tryConnect(dsn string) (err error) {
+	if c.conn, err = pgconn.Connect(c.t.Context(), dsn+"&replication=database"); err != nil {
 		return err
 	}
 	socket := c.conn.Conn()
@@ -91,7 +94,12 @@ func (c *consumer) readUpTo(lsn string, visit func([]change)) {
 			c.confirm()
 			continue
 		}
-		switch m := must(pglogrepl.Parse(must(pglogrepl.ParseXLogData(data.Data[1:])).WALData)).(type) {
+		wal := must(pglogrepl.ParseXLogData(data.Data[1:]))
+		parsed := must(pglogrepl.Parse(wal.WALData))
+		if c.watch != nil {
+			c.watch(wal.WALStart, parsed)
+		}
+		switch m := parsed.(type) {
 		case *pglogrepl.BeginMessage:
 			if m.FinalLSN < c.position || changes != nil {
 				c.t.Fatalf("a transaction begins at %v, after the position %v and the changes %v", m.FinalLSN, c.position, changes)
