@@ -28,12 +28,13 @@ type change struct{ kind, table, before, after string }
 
 // A consumer reads one publication through the slot of the same name.
 type consumer struct {
-	t        *testing.T
-	name     string
-	position pglogrepl.LSN // it has all commits before this
-	conn     *pgconn.PgConn
-	tables   map[uint32]string
-	watch    func(pglogrepl.LSN, pglogrepl.Message) // if set, it is shown each message
+	t         *testing.T
+	name      string
+	position  pglogrepl.LSN // it has all commits before this
+	conn      *pgconn.PgConn
+	tables    map[uint32]string
+	watch     func(pglogrepl.LSN, pglogrepl.Message) // if set, it is shown each message
+	forgetful bool                                   // it confirms nothing
 }
 
 func (c *consumer) tryStart(n *testcluster.Node) error { return c.tryConnect(n.DSN) }
@@ -125,6 +126,9 @@ func (c *consumer) readUpTo(lsn string, visit func([]change)) {
 }
 
 func (c *consumer) confirm() {
+	if c.forgetful {
+		return
+	}
 	must(0, pglogrepl.SendStandbyStatusUpdate(c.t.Context(), c.conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: c.position}))
 }
 

@@ -31,7 +31,7 @@ func TestEachKindOfChangeArrives(t *testing.T) {
 	var all []string
 	for _, step := range [][2]string{
 		{"CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE); INSERT INTO t VALUES (1, 10), (2, 20)", "insert t 1|10, insert t 2|20"},
-		{"UPDATE t SET u = 11 WHERE id = 1; INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9", "update t 1|11"},
+		{"UPDATE t SET u = 11 WHERE id = 1; INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9", "update t 1|11, insert t 9|NULL, delete t 9|NULL"},
 		{"UPDATE t SET id = 3 WHERE id = 2", "delete t 2|NULL, insert t 3|20"},
 		{"UPDATE t SET u = 30 WHERE id = 3; UPDATE t SET u = 20 WHERE id = 1", "delete t 3|NULL, update t 1|20, insert t 3|30"},
 		{"ALTER TABLE t ADD c text DEFAULT 'c'; INSERT INTO t VALUES (4)", "insert t 4|NULL|c"},
@@ -123,14 +123,29 @@ func TestAnAlterationRepeatsAndLosesNoRow(t *testing.T) {
 		}
 	}
 	conn.Do("INSERT INTO t VALUES (3, 3); ALTER TABLE t ALTER v TYPE int USING v::int + 1")
-	consumers[0].expect(conn, "delete t 2|NULL, insert t 2|3, insert t 3|4")
-	consumers[1].expectFailure(pgerr.NotInPrerequisiteState)
+	consumers[0].expect(conn, "insert t 3|3")
+	consumers[1].expect(conn, "insert t 3|3")
 	consumers[2].expect(conn, "")
-	conn.Do("ALTER PUBLICATION p1 SET (publish = 'insert, update, delete, truncate')")
-	consumers[1].start(n)
-	consumers[1].expect(conn, "truncate t, insert t 2|3, insert t 3|4")
 	conn.Do("DELETE FROM t WHERE id = 3; ALTER TABLE t ADD c int DEFAULT 7 + floor(random())")
-	consumers[1].expect(conn, "truncate t, insert t 2|3|7")
+	consumers[0].expect(conn, "delete t 3|NULL, delete t 2|NULL, insert t 2|3|7")
+	consumers[1].expect(conn, "")
+}
+
+// A table that is published only afterwards has no transcript.
+func TestARewriteWithoutATranscriptRepeatsAndLosesNoRow(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (2, 2)")
+	rows, some := subscribe(t, conn, "p0", "WITH (publish = 'insert, update, delete')"), subscribe(t, conn, "p1", "WITH (publish = 'insert, truncate')")
+	conn.Do("INSERT INTO t VALUES (3, 3); ALTER TABLE t ALTER v TYPE int USING v::int + 1")
+	conn.Do("ALTER PUBLICATION p0 ADD TABLE t; ALTER PUBLICATION p1 ADD TABLE t")
+	rows.start(n)
+	rows.expect(conn, "delete t 2|NULL, insert t 2|3, insert t 3|4")
+	some.start(n)
+	some.expectFailure(pgerr.NotInPrerequisiteState)
+	conn.Do("ALTER PUBLICATION p1 SET (publish = 'insert, update, delete, truncate')")
+	some.start(n)
+	some.expect(conn, "truncate t, insert t 2|3, insert t 3|4")
 }
 
 const accounts = 300

@@ -19,7 +19,7 @@ func TestANameThatPassesOnLosesNoChange(t *testing.T) {
 	const remake = "CREATE SCHEMA app; CREATE TABLE app.a (id int PRIMARY KEY); INSERT INTO app.a VALUES (1)"
 	var all []string
 	for _, step := range [][2]string{
-		{"ALTER TABLE n ADD c int; UPDATE n SET c = 7; INSERT INTO n VALUES (2, 8); DROP TABLE t; ALTER TABLE n RENAME TO t", "update t 1|7, insert t 2|8"},
+		{"ALTER TABLE n ADD c int; UPDATE n SET c = 7; INSERT INTO n VALUES (2, 8); DROP TABLE t; ALTER TABLE n RENAME TO t", "update n 1|7, insert n 2|8"},
 		{swap + "INSERT INTO t VALUES (5)", "insert t 5"},
 		{swap + "TRUNCATE u; INSERT INTO t VALUES (3, 9); INSERT INTO u VALUES (6)", "insert t 3|9, truncate u, insert u 6"},
 		{"DROP SCHEMA app CASCADE; " + remake, "insert a 1"},

@@ -3,8 +3,6 @@ package feed
 import (
 	"fmt"
 	"testing"
-
-	"ledgerline/internal/tools/knownbug"
 )
 
 func TestALateConsumerGetsUpdatesInTheOrderOfTheKeysOfTheirTime(t *testing.T) {
@@ -41,20 +39,4 @@ func TestARowIsDisplacedByAKeyThatItsTransactionDrops(t *testing.T) {
 	c.expect(conn, "delete t 2|NULL|NULL, update t 1|2|8, insert t 2|3|7")
 	conn.Do("UPDATE t SET u = 5 - u")
 	c.expect(conn, "update t 1|3|8, update t 2|2|7")
-}
-
-func TestKnownBugASwapArrivesWithoutTheValueInBetween(t *testing.T) {
-	t.Parallel()
-	n, conn := startOne(t)
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY, u int NOT NULL UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2)")
-	c := subscribe(t, conn, "p", "FOR TABLE t WITH (publish = 'update')")
-	c.start(n)
-	conn.Do("UPDATE t SET u = 0 WHERE id = 1; UPDATE t SET u = 1 WHERE id = 2; UPDATE t SET u = 2 WHERE id = 1")
-	var updates []change
-	c.catchUp(conn, func(changes []change) { updates = append(updates, changes...) })
-	var bug error
-	if len(updates) == 2 {
-		bug = fmt.Errorf("a subscriber with that index cannot apply %v", updates)
-	}
-	knownbug.Expect(t, bug)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/schema/catalog"
 )
@@ -32,7 +33,7 @@ func (s *Service) WatchPublications(ctx context.Context) {
 	s.Plane.Watch(ctx, publicationPrefix, func(update control.Update) {
 		s.known.mu.Lock()
 		defer s.known.mu.Unlock()
-		if update.Reset || len(update.Changes) > 0 {
+		if (update.Reset || len(update.Changes) > 0) && !fault.On("feed.deaf") {
 			s.known.changes, s.known.byDatabase = s.known.changes+1, nil
 		}
 	})

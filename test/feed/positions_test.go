@@ -1,0 +1,77 @@
+package feed
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pglogrepl"
+
+	"ledgerline/internal/tools/testcluster"
+)
+
+// A position is where the stream has put a change.
+type position struct {
+	xid uint32
+	lsn pglogrepl.LSN
+}
+
+func TestIdsAndPositionsRiseAndRepeatAfterAReconnect(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
+	c := subscribe(t, conn, "p", "FOR TABLE t")
+	var seen []position
+	var begin *pglogrepl.BeginMessage
+	c.watch = func(at pglogrepl.LSN, message pglogrepl.Message) {
+		switch m := message.(type) {
+		case *pglogrepl.BeginMessage:
+			begin = m
+		case *pglogrepl.InsertMessage, *pglogrepl.UpdateMessage, *pglogrepl.DeleteMessage:
+			if at > begin.FinalLSN || len(seen) > 0 && at <= seen[len(seen)-1].lsn {
+				t.Errorf("a change is at %v, after %v and with a commit at %v", at, seen, begin.FinalLSN)
+			}
+			seen = append(seen, position{begin.Xid, at})
+		}
+	}
+	read := func(from pglogrepl.LSN, upTo string) []position {
+		seen, c.position = nil, from
+		c.start(n)
+		c.readUpTo(upTo, func([]change) {})
+		_ = c.conn.Conn().Close()
+		return seen
+	}
+	var ends []string
+	for _, block := range []string{"INSERT INTO t VALUES (1, 0), (2, 0)", "UPDATE t SET v = 1; DELETE FROM t WHERE id = 1", "DELETE FROM t"} {
+		conn.Do(block)
+		ends = append(ends, conn.Text("SELECT pg_current_wal_lsn()"))
+	}
+
+	c.forgetful = true
+	all := read(0, ends[2])
+	var ids []uint32
+	for _, p := range all {
+		ids = append(ids, p.xid)
+	}
+	if !slices.Equal(ids, []uint32{3, 3, 4, 4, 4, 5}) {
+		t.Fatalf("the changes have the ids %v", ids)
+	}
+	if got := read(must(pglogrepl.ParseLSN(ends[0])), ends[2]); !slices.Equal(got, all[2:]) {
+		t.Errorf("from a named position the changes are at %v, and at first %v", got, all)
+	}
+
+	c.forgetful, c.position, seen = false, 0, nil
+	c.start(n)
+	c.catchUp(conn, func([]change) {})
+	testcluster.Eventually(t, "the slot to store its position", func() error {
+		if stored := must(pglogrepl.ParseLSN(conn.Text("SELECT confirmed_flush_lsn FROM pg_replication_slots"))); stored != c.position {
+			return fmt.Errorf("it has %v, and not %v", stored, c.position)
+		}
+		return nil
+	})
+	_ = c.conn.Conn().Close()
+	conn.Do("INSERT INTO t VALUES (3, 0)")
+	if got := read(0, conn.Text("SELECT pg_current_wal_lsn()")); len(got) != 1 || got[0].xid != 6 {
+		t.Errorf("from the slot's position the changes are at %v", got)
+	}
+}

@@ -1,0 +1,110 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestAHiddenWriteArrives(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	consumers := map[string]*consumer{}
+	for name, operations := range map[string]string{"everything": "insert, update, delete, truncate", "inserts": "insert", "updates": "update"} {
+		consumers[name] = subscribe(t, conn, name, "FOR ALL TABLES WITH (publish = '"+operations+"')")
+		consumers[name].start(n)
+	}
+	const child = "CREATE TABLE c (id int REFERENCES t); "
+	for _, test := range []struct{ consumer, before, block, want string }{
+		{"inserts", "", "INSERT INTO t VALUES (3, 3); DELETE FROM t", "insert t 3|3"},
+		{"inserts", "", "INSERT INTO t VALUES (3, 3); UPDATE t SET u = 4 WHERE id = 3; DELETE FROM t; INSERT INTO t VALUES (3, 5)", "insert t 3|3, insert t 3|5"},
+		{"inserts", "", "INSERT INTO t VALUES (3, 42); ALTER TABLE t DROP u; ALTER TABLE t ADD u int", "insert t 3|42"},
+		{"inserts", "", "ALTER TABLE t ALTER u TYPE text; INSERT INTO t VALUES (3, 'x'); TRUNCATE t", "insert t 3|x"},
+		{"inserts", "", "TRUNCATE t; INSERT INTO t VALUES (3, 3), (4, 4); DELETE FROM t WHERE id = 3", "insert t 3|3, insert t 4|4"},
+		{"inserts", "", "CREATE TABLE brief (id int); INSERT INTO brief VALUES (7); DROP TABLE brief", "insert brief 7"},
+		{"inserts", "", "CREATE SCHEMA s; CREATE TABLE s.brief (id int); INSERT INTO s.brief VALUES (7); DROP SCHEMA s CASCADE", "insert brief 7"},
+		{"inserts", "", "CREATE UNLOGGED TABLE brief (id int); INSERT INTO brief VALUES (7); DELETE FROM brief; DROP TABLE brief", ""},
+		{"inserts", "", "CREATE TEMP TABLE brief (id int); INSERT INTO brief VALUES (7); DELETE FROM brief; DROP TABLE brief", ""},
+		{"updates", "", "UPDATE t SET u = 0 WHERE id = 1; UPDATE t SET u = 1 WHERE id = 2; UPDATE t SET u = 2 WHERE id = 1", "update t 1|0, update t 2|1, update t 1|2"},
+		// A subscriber checks the index after each row, and we only after each statement.
+		{"updates", "", "UPDATE t SET u = u + 1; UPDATE t SET u = u + 1", "update t 2|3, update t 1|2, update t 2|4, update t 1|3"},
+		{"everything", "", "UPDATE t SET u = u WHERE id = 1; UPDATE t SET u = 3 - u",
+			"update t 1|1, delete t 1|NULL, delete t 2|NULL, insert t 1|2, insert t 2|1"},
+		{"everything", "", "INSERT INTO t VALUES (3, 42); ALTER TABLE t DROP u; ALTER TABLE t ALTER id TYPE text",
+			"insert t 3|42, truncate t, insert t 1, insert t 2, insert t 3"},
+		{"everything", child, "INSERT INTO c VALUES (1); TRUNCATE t, c; INSERT INTO t VALUES (1, 5)", "insert c 1, truncate t, truncate c, insert t 1|5"},
+		{"everything", child, "DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (3, 3); ALTER TABLE t ALTER u TYPE text USING -u",
+			"delete t 2|NULL, insert t 3|3, delete t 1|NULL, delete t 3|NULL, insert t 1|-1, insert t 3|-3"},
+		{"everything", "", "CREATE TABLE c (id int PRIMARY KEY); INSERT INTO c VALUES (1); ALTER TABLE c ADD n serial", "insert c 1, update c 1|1"},
+		{"everything", "", "CREATE TABLE c (n int); INSERT INTO c VALUES (1); ALTER TABLE c ALTER n TYPE text USING -n", "insert c 1, truncate c, insert c -1"},
+	} {
+		t.Log(test.block)
+		conn.Do("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE); " + test.before + "INSERT INTO t VALUES (1, 1), (2, 2)")
+		c := consumers[test.consumer]
+		c.catchUp(conn, func([]change) {})
+		conn.Do("BEGIN; " + test.block + "; COMMIT")
+		c.expect(conn, test.want)
+		conn.Do("DROP TABLE IF EXISTS t, c")
+	}
+}
+
+func TestAPublicationHoldsForABlockThatIsOpenAtAnotherNode(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	conn, other := cluster.Node(1).Connect(), cluster.Node(2).Connect()
+	conn.Do("CREATE TABLE outbox (id int PRIMARY KEY)")
+	c := subscribe(t, conn, "p", "")
+	const event = "INSERT INTO outbox VALUES (1); DELETE FROM outbox"
+	cluster.Node(2).SetFault("feed.deaf", true)
+	other.Do(event) // after which its node knows that the table is not published
+	other.Do("BEGIN; " + event)
+	conn.Do("ALTER PUBLICATION p ADD TABLE outbox")
+	other.Do("COMMIT")
+	c.start(cluster.Node(3))
+	c.expect(conn, "insert outbox 1, delete outbox 1")
+}
+
+func TestOnlyAPublishedTablePaysForATranscriptAndNotForLong(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--retention", "1s"}}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE outbox (id int PRIMARY KEY, event text); CREATE TABLE other (LIKE outbox INCLUDING ALL)")
+	conn.Do("CREATE PUBLICATION p FOR TABLE outbox")
+	const events = "INSERT INTO %s SELECT n, repeat('x', %d) FROM generate_series(1, 100) n; DELETE FROM %[1]s"
+	conn.Do(fmt.Sprintf(events, "other", 400_000))
+	conn.Fails(pgerr.ProgramLimitExceeded, fmt.Sprintf(events, "outbox", 400_000))
+	conn.Do(fmt.Sprintf(events, "outbox", 10))
+	testcluster.Eventually(t, "the sweep", func() error {
+		if swept := n.Metric("ledgerline_shard_versions_collected_total"); swept < 200 {
+			return fmt.Errorf("it has deleted %v of the transcript's 200 writes", swept)
+		}
+		return nil
+	})
+}
+
+func TestAPublicationOfTheLastReleaseGetsTranscriptsAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Flags: []string{"--retention", "1h"}})
+	conn := cluster.Node(3).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int, w int)")
+	c := subscribe(t, conn, "p", "FOR TABLE t")
+	upgrade := func(id int) *testcluster.Conn {
+		cluster.Node(id).Upgrade()
+		cluster.Node(id).Restart()
+		return cluster.Node(id).Connect()
+	}
+	conn.Do("BEGIN; INSERT INTO t VALUES (1, 42, 0); TRUNCATE t; COMMIT")
+	upgraded := upgrade(1)
+	upgraded.Do("INSERT INTO t VALUES (2, 0, 0); UPDATE t SET v = 1")
+	upgraded.Fails(pgerr.FeatureNotSupported, "INSERT INTO t VALUES (3, 0, 0); TRUNCATE t")
+	c.start(cluster.Node(1))
+	c.expect(conn, "insert t 1|42|0, truncate t, insert t 2|1|0")
+	conn.Do("BEGIN; INSERT INTO t VALUES (3, 43, 0); ALTER TABLE t DROP v; INSERT INTO t VALUES (4, 0); COMMIT")
+	upgrade(2)
+	upgrade(3)
+	cluster.AwaitNewest()
+	upgraded.Do("INSERT INTO t VALUES (5, 0); DELETE FROM t WHERE id = 5")
+	c.expect(upgraded, "insert t 3|43|0, insert t 4|0, insert t 5|0, delete t 5|NULL")
+}
