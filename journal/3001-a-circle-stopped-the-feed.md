@@ -1,6 +1,6 @@
 # A circle of unique values stopped the feed
 
-Status: current.
+Status: superseded in part by [4100](4100-the-feed-sends-writes.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check. If two rows swapped unique values, a publication without inserts or deletes failed with 55000. PostgreSQL goes on.

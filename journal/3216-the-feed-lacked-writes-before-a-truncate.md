@@ -1,6 +1,6 @@
 # The feed lacked a transaction's writes before its TRUNCATE
 
-Status: current.
+Status: superseded by [4100](4100-the-feed-sends-writes.md).
 Subject: Bugs that independent checks found.
 
 An independent check published everything but truncations, as for an archive. A block updated, deleted and inserted rows, and then truncated the table, dropped it or made it unlogged. Nothing arrived. PostgreSQL sends all three.

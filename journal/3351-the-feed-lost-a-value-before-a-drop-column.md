@@ -1,6 +1,6 @@
 # The feed lost a value that was written before a DROP COLUMN
 
-Status: current.
+Status: superseded by [4100](4100-the-feed-sends-writes.md).
 Subject: Bugs that independent checks found.
 
 An independent check inserted a row, dropped a column, inserted another and truncated the table, all in one block. The first row arrived without its value.

@@ -1,6 +1,6 @@
 # A rewrite sends no column that its block has dropped
 
-Status: current.
+Status: superseded by [4100](4100-the-feed-sends-writes.md).
 Subject: Bugs that independent checks found.
 
 An independent check wrote a column, dropped it and rewrote the table in one block. The value never arrived. This is open, and we changed no code for it.

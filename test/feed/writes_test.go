@@ -16,7 +16,7 @@ import (
 
 var (
 	seed   = flag.Uint64("seed", 1, "of the generated blocks")
-	blocks = flag.Int("blocks", 60, "how many to generate")
+	blocks = flag.Int("blocks", 90, "how many to generate")
 )
 
 // A shape is what a generator must know of a table to write valid statements.
@@ -33,6 +33,8 @@ type generator struct {
 	tables [4]shape // the last refers to the one before it
 	ids    int
 	names  int
+	// rewrites allows those. After one in a block that has written, a split waits until the retention has passed.
+	rewrites bool
 }
 
 func (g *generator) create(i int) string {
@@ -80,7 +82,7 @@ func (g *generator) alter(i int) string {
 		return alter + map[bool]string{true: " ADD w int", false: " DROP w"}[t.hasW]
 	case n < 4:
 		return "TRUNCATE " + t.name + " CASCADE"
-	case n < 6:
+	case n < 6 && g.rewrites:
 		return alter + " ALTER v TYPE numeric USING v + 100"
 	case n == 6:
 		t.hasNote = !t.hasNote
@@ -208,9 +210,14 @@ func TestEachRowHasPostgresMessages(t *testing.T) {
 		}
 	}
 	run(g.create(0), g.create(1), g.create(2), g.create(3))
+	var split int64
 	for i := range *blocks {
-		if i == *blocks/2 {
-			ours.Do("SELECT ledgerline.wait_job(ledgerline.split_shards(3))")
+		switch i {
+		case *blocks / 6:
+			split = ours.Int("SELECT ledgerline.split_shards(4)")
+		case *blocks / 3:
+			ours.Do("SELECT ledgerline.wait_job($1)", split)
+			g.rewrites = true
 		}
 		run(g.block()...)
 	}

@@ -70,6 +70,7 @@
 //   - ddl.any-column-type: Its new tables can have columns of types such as regclass, and an identity column can become too
 //     narrow for its sequence, as 4942465 allowed.
 //   - feed.brief-logs: The shards' change logs outlast its change feeds by only 3 s.
+//   - feed.deaf: It learns of a change to a publication only from the catalog, as if its watch were slow.
 //   - relay.always: Jobs reach the nodes through relays, as they do beyond 16 nodes.
 //   - shard.keep-locks: Its shards take no locks from a transaction whose gateway is silent.
 //   - shard.small-validations: The check of a read from a dropped index takes four keys at a time, and queues only 16 KB of
