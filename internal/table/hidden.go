@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
@@ -196,5 +197,22 @@ func (c *commit) chooseTranscribed(ctx context.Context) error {
 			c.transcribed = append(c.transcribed, rows.ID)
 		}
 	}
+	if bytes := c.transcriptBytes(c.transcribed); bytes > c.transcriptWeight+writeset.SmallBytes {
+		c.transcriptWeight = bytes
+		return errUnweighed
+	}
 	return nil
+}
+
+// errUnweighed ends an attempt that has taken no memory for a large transcript. The next one takes it.
+var errUnweighed = errors.New("table: a commit needs memory for its transcript")
+
+// transcriptBytes returns about how large the transcript of some tables is.
+func (t *Txn) transcriptBytes(tables []catalog.TableID) (bytes int64) {
+	for position := 0; len(tables) > 0 && position < t.buffer.Len(); position++ {
+		if w := t.buffer.At(position); slices.Contains(tables, w.Table.ID) {
+			bytes += int64(len(w.Key) + len(t.buffer.Before(w)) + len(w.Row))
+		}
+	}
+	return min(bytes, writeset.MaxBytes)
 }

@@ -94,10 +94,7 @@ func (t *transcriber) addWrite(table *transcribedTable, position int) (err error
 		t.steps++
 		table.step, table.stepStart = t.steps, position
 	}
-	before := w.Base
-	if w.Previous() != writeset.None {
-		before = t.buffer.At(w.Previous()).Row
-	}
+	before := t.buffer.Before(w)
 	t.key.Number++
 	if t.key.Hash, err = w.Table.Primary.Hash(w.Key); err != nil {
 		return err

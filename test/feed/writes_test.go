@@ -50,21 +50,22 @@ func (g *generator) create(i int) string {
 }
 
 // write returns statements that write a table. Only a swap takes a unique value that another row has had.
-func (g *generator) write(t shape) string {
+func (g *generator) write(i int) string {
+	t, id := g.tables[i], func(n int) int { return n*len(g.tables) + i } // no two tables share an id
 	some := fmt.Sprintf("id %% 3 = %d", g.IntN(3))
 	if g.IntN(2) == 0 {
-		some = fmt.Sprint("id > ", g.ids-1-g.IntN(4))
+		some = fmt.Sprint("id > ", id(g.ids-1-g.IntN(4)))
 	}
 	switch n := g.IntN(11); {
 	case n < 4:
 		g.ids += 3
-		return fmt.Sprintf("INSERT INTO %s (id, u, v) SELECT n, n, 0 FROM generate_series(%d, %d) n", t.name, g.ids-2, g.ids)
+		return fmt.Sprintf("INSERT INTO %s (id, u, v) SELECT n, n, 0 FROM generate_series(%d, %d, %d) n", t.name, id(g.ids-2), id(g.ids), len(g.tables))
 	case n < 6:
 		return fmt.Sprintf("DELETE FROM %s WHERE %s", t.name, some)
 	case n == 6 && t.hasW:
 		return fmt.Sprintf("UPDATE %s SET w = %s WHERE %s", t.name, []string{"NULL", "id"}[g.IntN(2)], some)
 	case n == 7 && !t.keyless:
-		return fmt.Sprintf("INSERT INTO %s AS t (id, u, v) VALUES (%d, -%[2]d, 0) ON CONFLICT (id) DO UPDATE SET v = t.v + 1", t.name, 1+g.IntN(g.ids))
+		return fmt.Sprintf("INSERT INTO %s AS t (id, u, v) VALUES (%d, -%[2]d, 0) ON CONFLICT (id) DO UPDATE SET v = t.v + 1", t.name, id(1+g.IntN(g.ids)))
 	case n == 8:
 		return fmt.Sprintf(`DO $$ DECLARE a record; b record; BEGIN
 			SELECT id, u INTO a FROM %s WHERE u > 0 ORDER BY id LIMIT 1; SELECT id, u INTO b FROM %[1]s WHERE u > 0 AND id > a.id ORDER BY id LIMIT 1;
@@ -113,7 +114,7 @@ func (g *generator) block() []string {
 		case g.IntN(altersOneIn) == 0:
 			statements = append(statements, g.alter(i))
 		default:
-			statements = append(statements, g.write(g.tables[i]))
+			statements = append(statements, g.write(i))
 		}
 	}
 	return append(statements, "COMMIT")
@@ -233,7 +234,7 @@ func TestEachRowHasPostgresMessages(t *testing.T) {
 		t.Fatalf("PostgreSQL has sent only %d rows", len(oracle.histories))
 	}
 	for _, s := range []*subscriber{prompt, late} {
-		for id := 1; id <= g.ids; id++ {
+		for id := 1; id < (g.ids+1)*len(g.tables); id++ {
 			if got, want := s.histories[fmt.Sprint(id)], oracle.histories[fmt.Sprint(id)]; !slices.Equal(got, want) {
 				t.Fatalf("%s has for row %d\n%s\nand PostgreSQL\n%s", s.name, id, strings.Join(got, "\n"), strings.Join(want, "\n"))
 			}

@@ -17,7 +17,8 @@ import (
 // knownPublications is a node's copy.
 type knownPublications struct {
 	mu         sync.Mutex
-	changes    int // how often the watch has reported
+	names      map[string]bool // the keys of all publications, by the watch; nil until that has reported
+	changes    int             // how often it has reported a change
 	byDatabase map[catalog.TableID]publicationsAt
 }
 
@@ -31,10 +32,19 @@ type publicationsAt struct {
 // node has died before it could touch the database.
 func (s *Service) WatchPublications(ctx context.Context) {
 	s.Plane.Watch(ctx, publicationPrefix, func(update control.Update) {
-		s.known.mu.Lock()
-		defer s.known.mu.Unlock()
-		if (update.Reset || len(update.Changes) > 0) && !fault.On("feed.deaf") {
-			s.known.changes, s.known.byDatabase = s.known.changes+1, nil
+		k := &s.known
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if !update.Reset && len(update.Changes) == 0 || fault.On("feed.deaf") {
+			return
+		}
+		if k.changes, k.byDatabase = k.changes+1, nil; update.Reset {
+			k.names = map[string]bool{}
+		}
+		for _, c := range update.Changes {
+			if k.names[c.Key] = true; c.Deleted {
+				delete(k.names, c.Key)
+			}
 		}
 	})
 }
@@ -52,9 +62,10 @@ func (s *Service) publicationsOf(ctx context.Context, database *catalog.Table) (
 	k := &s.known
 	k.mu.Lock()
 	known, found := k.byDatabase[database.ID]
-	changes := k.changes
+	changes, hasNone := k.changes, k.names != nil && len(k.names) == 0
 	k.mu.Unlock()
-	if found && known.revision >= database.Revision {
+	// The second case keeps etcd out of the commits of a cluster that has never had a publication.
+	if found && known.revision >= database.Revision || hasNone && database.Revision == 0 {
 		return known.selection, nil
 	}
 	all, err := s.Publications(ctx, database.ID)

@@ -2,8 +2,18 @@ package writeset
 
 import "slices"
 
+// This file has what a transcript (package transcript) needs to know of the order of writes.
+
 // Writes returns how many writes the table has, with those that are superseded.
 func (t *Table) Writes() int { return t.latest.rows + t.latest.repeats }
+
+// Before returns the version of a row that a write has replaced, or nil.
+func (b *Buffer) Before(w *Write) []byte {
+	if w.previous == None {
+		return w.Base
+	}
+	return b.writes.at(int(w.previous)).Row
+}
 
 // NoteStatement comes before a write by a statement that began when the buffer had so many writes. That statement
 // takes in those that it has run meanwhile through routines, and the ones that have been rolled back are forgotten.
