@@ -179,8 +179,8 @@ func (h *ddlHistory) markTranscribed(published *catalog.Schema, changes []catalo
 	return changes
 }
 
-// chooseTranscribed sets c.transcribed, for the attempt's schema.
-func (c *commit) chooseTranscribed(ctx context.Context) error {
+// prepareTranscript sets c.transcribed for the attempt's schema, and readies the rows and the memory for that.
+func (c *commit) prepareTranscript(ctx context.Context) error {
 	c.transcribed = nil
 	if c.ddl != nil {
 		c.transcribed = slices.Clip(c.ddl.history.transcribed)
@@ -196,6 +196,13 @@ func (c *commit) chooseTranscribed(ctx context.Context) error {
 		if published {
 			c.transcribed = append(c.transcribed, rows.ID)
 		}
+	}
+	if len(c.transcribed) == 0 {
+		return nil
+	}
+	// A subscriber's new column may be NOT NULL, so a superseded row needs its default too.
+	if err := c.fillOwnRows(ctx, c.schema); err != nil {
+		return err
 	}
 	if bytes := c.transcriptBytes(c.transcribed); bytes > c.transcriptWeight+writeset.SmallBytes {
 		c.transcriptWeight = bytes

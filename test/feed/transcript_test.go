@@ -50,6 +50,22 @@ func TestAHiddenWriteArrives(t *testing.T) {
 	}
 }
 
+func TestAHiddenWriteFollowsAnothersAlteration(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	c := subscribe(t, conn, "p", "FOR ALL TABLES WITH (publish = 'insert, delete')")
+	c.start(n)
+	other := n.Connect()
+	for alteration, row := range map[string]string{"ADD n serial": "1|2|1", "ALTER v TYPE text USING -v": "1|-2", "DROP v": "1"} {
+		conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int); ALTER TABLE t REPLICA IDENTITY FULL")
+		conn.Do("BEGIN; INSERT INTO t VALUES (1, 2); DELETE FROM t")
+		other.Do("ALTER TABLE t " + alteration)
+		conn.Do("COMMIT")
+		c.expect(conn, "insert t "+row+", delete t "+row)
+		conn.Do("DROP TABLE t")
+	}
+}
+
 func TestAPublicationHoldsForABlockThatIsOpenAtAnotherNode(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
