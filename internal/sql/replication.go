@@ -109,8 +109,8 @@ func (s *Session) postponeEdit(ctx context.Context, database catalog.TableID, ed
 			if !isFirst { // that has made them all in one write, so no consumer finds the publication missing
 				return nil
 			}
-			err := s.engine.Feed.ChangePublication(ctx, database, name, func(p *feed.Publication) (*feed.Publication, error) { return b.applyEdits(own, p) })
-			if err != nil {
+			edited := func(p *feed.Publication) (*feed.Publication, error) { return b.applyEdits(own, p) }
+			if err := s.engine.Feed.ChangePublication(ctx, database, name, edited); err != nil {
 				return err
 			}
 			if err := s.announcePublications(ctx, database, edit.Command); err != nil {

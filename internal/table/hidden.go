@@ -15,7 +15,7 @@ import (
 
 // Publications knows which tables a change feed may be sending.
 type Publications interface {
-	// Publishes reports whether a publication has a table. It knows every one that was made before the schema's version.
+	// Publishes reports whether a publication has a table, which may be nil. It knows every one that was made before the schema's version.
 	Publishes(ctx context.Context, schema *catalog.Schema, t *catalog.Table) (bool, error)
 }
 
@@ -97,8 +97,11 @@ func (h *ddlHistory) truncated() (ids []catalog.TableID) {
 // hidesWrite reports whether the commit's outcome would lack one of the writes to a primary index, or would have it
 // only among the rows that a rewrite has copied.
 func (d *privateDDL) hidesWrite(rows *writeset.Table) bool {
-	if rows.Rows() == 0 || rows.Writes() > rows.Rows() || d.history.hasEra(rows.ID) {
-		return rows.Rows() > 0
+	if rows.Rows() == 0 {
+		return false
+	}
+	if rows.Writes() > rows.Rows() || d.history.hasEra(rows.ID) {
+		return true
 	}
 	shared := d.schema.Published().TableByID(rows.ID)
 	return shared != nil && shared.Primary().ID != rows.Primary.ID && !d.schema.Truncates(rows.ID) && !d.schema.MustBeEmpty(rows.ID)
@@ -110,27 +113,17 @@ func (d *privateDDL) redefines(id catalog.TableID) bool {
 }
 
 // isPublished reports whether a publication has a table before or after the transaction's DDL, or had it meanwhile.
-func (t *Txn) isPublished(ctx context.Context, id catalog.TableID) (published bool, err error) {
-	for _, schema := range []*catalog.Schema{t.ddl.schema.Published(), t.ddl.schema} {
-		if table := schema.TableByID(id); table != nil && !published && err == nil {
-			published, err = t.db.publications.Publishes(ctx, schema, table)
-		}
-	}
-	if t.ddl.schema.Published().TableByID(id) != nil || t.ddl.schema.TableByID(id) != nil {
+func (t *Txn) isPublished(ctx context.Context, id catalog.TableID) (bool, error) {
+	schema := t.ddl.schema
+	before, after := schema.Published().TableByID(id), schema.TableByID(id)
+	if published, err := t.db.publications.Publishes(ctx, schema.Published(), before); published || err != nil {
 		return published, err
 	}
-	i := slices.IndexFunc(t.buffer.Tables(), func(rows *writeset.Table) bool { return rows.ID == id })
-	if i < 0 {
-		return false, nil
+	if i := slices.IndexFunc(t.ddl.history.eras, func(e era) bool { return e.rows.ID == id }); i >= 0 && before == nil && after == nil {
+		first := t.ddl.history.eras[i] // the transaction has made and dropped the table, and perhaps its namespace too
+		schema, after = first.definition.Schema(), first.rows.Table.Table
 	}
-	// The transaction has both made and dropped the table, and perhaps its namespace too.
-	table, schema := t.buffer.Tables()[i].Table.Table, t.ddl.schema
-	for _, e := range t.ddl.history.eras {
-		if e.rows.ID == id && schema.Scope(table.Namespace) == nil {
-			schema = e.definition.Schema()
-		}
-	}
-	return t.db.publications.Publishes(ctx, schema, table)
+	return t.db.publications.Publishes(ctx, schema, after)
 }
 
 // TranscribeDDL comes before the commit of DDL. It chooses which of the tables that this redefines get a transcript.
@@ -172,7 +165,8 @@ func (t *Txn) TranscribeDDL(ctx context.Context) error {
 // markTranscribed has the catalog's history say for which tables the feed must send no refill of its own.
 func (h *ddlHistory) markTranscribed(published *catalog.Schema, changes []catalog.Change) []catalog.Change {
 	for i, c := range changes {
-		if slices.Contains(h.transcribed, c.ID) && c.New != nil && c.Base != 0 && c.New.Primary().ID != published.TableByID(c.ID).Primary().ID {
+		old := published.TableByID(c.ID)
+		if old != nil && c.New != nil && c.New.Primary().ID != old.Primary().ID && slices.Contains(h.transcribed, c.ID) {
 			changes[i].Needs |= catalog.Transcribed
 		}
 	}

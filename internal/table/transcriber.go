@@ -173,13 +173,14 @@ func (t *transcriber) addReplacement(r transcript.Replacement) {
 
 func (t *transcriber) addRecord(index base.IndexID, key transcript.Key, value []byte) error {
 	t.scratch = key.AppendTo(t.scratch[:0])
-	t.batch.Writes = append(t.batch.Writes, txn.Write{Key: t.db.txns.KeyAt(key.Hash, index, t.arena.Copy(t.scratch)), Op: txn.Delete, Value: value})
+	located := t.db.txns.KeyAt(key.Hash, index, t.arena.Copy(t.scratch))
+	t.batch.Writes = append(t.batch.Writes, txn.Write{Key: located, Op: txn.Delete, Value: value})
 	if t.bytes += txn.Charge(t.batch.Writes[len(t.batch.Writes)-1:]); t.bytes > writeset.MaxBytes {
 		return errTranscriptTooLarge
 	}
 	return nil
 }
 
-var errTranscriptTooLarge = pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: it may write at most %d MB", writeset.MaxBytes>>20).
-	WithDetail("It has overwritten its own writes to a published table, or changed that table. So it stores each write once more, for the change feed.").
+var errTranscriptTooLarge = pgerr.New(pgerr.ProgramLimitExceeded, "%s", writeset.ErrTooLarge.Message).
+	WithDetail("It has written a row of a published table twice, or changed the table. So the change feed needs a copy of each write.").
 	WithHint("%s", writeset.ErrTooLarge.Hint)

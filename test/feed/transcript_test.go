@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -91,10 +92,11 @@ func TestOnlyAPublishedTablePaysForATranscriptAndNotForLong(t *testing.T) {
 	const events = "INSERT INTO %s SELECT n, repeat('x', %d) FROM generate_series(1, 100) n; DELETE FROM %[1]s"
 	conn.Do(fmt.Sprintf(events, "other", 400_000))
 	conn.Fails(pgerr.ProgramLimitExceeded, fmt.Sprintf(events, "outbox", 400_000))
-	conn.Do(fmt.Sprintf(events, "outbox", 10))
+	const writes = 1000 // of one row, and far more than all other garbage
+	conn.Do("INSERT INTO outbox VALUES (1)" + strings.Repeat("; UPDATE outbox SET event = 'x'", writes-1))
 	testcluster.Eventually(t, "the sweep", func() error {
-		if swept := n.Metric("ledgerline_shard_versions_collected_total"); swept < 200 {
-			return fmt.Errorf("it has deleted %v of the transcript's 200 writes", swept)
+		if swept := n.Metric("ledgerline_shard_versions_collected_total"); swept < writes {
+			return fmt.Errorf("it has deleted %v of the transcript's %d writes", swept, writes)
 		}
 		return nil
 	})

@@ -184,7 +184,8 @@ func (p *period) tablesOf(in phase) map[base.IndexID]published {
 
 func (p *period) request(source shard.ChangeSource, indexes ...base.IndexID) shard.ChangesRequest {
 	slices.Sort(indexes)
-	return shard.ChangesRequest{Indexes: indexes, After: p.Position, Through: p.through, Source: source, Dated: p.service.Plane.Version() >= wire.V7}
+	dated := p.service.Plane.Version() >= wire.V7
+	return shard.ChangesRequest{Indexes: indexes, After: p.Position, Through: p.through, Source: source, Dated: dated}
 }
 
 // fetch shows visit what some shards have for a request, one change at a time.

@@ -84,7 +84,10 @@ type Reader struct {
 func (c *Claim) Read(ctx context.Context, after base.Timestamp, publications []string) (*Reader, error) {
 	s := c.service
 	from := c.progress.restart()
-	r := &Reader{Position: from.at, service: s, claim: c, publications: publications, start: after, counted: from.number, span: minSpan, covered: coverages{}}
+	r := &Reader{
+		Position: from.at, start: after, counted: from.number,
+		service: s, claim: c, publications: publications, span: minSpan, covered: coverages{},
+	}
 	if len(publications) == 0 || r.checkRetained() != nil { // a backup needs no numbers
 		r.Position = max(r.Position, after)
 	}

@@ -30,7 +30,9 @@ func (p *period) gatherReplaced(ctx context.Context, following *catalog.Schema) 
 			return err
 		}
 	}
-	truncated, deleted := divideTruncated(p, r.truncated, func(t *catalog.Table) (catalog.TableID, []catalog.TableID) { return t.ID, following.Children(t.ID) })
+	truncated, deleted := divideTruncated(p, r.truncated, func(t *catalog.Table) (catalog.TableID, []catalog.TableID) {
+		return t.ID, following.Children(t.ID)
+	})
 	for _, t := range deleted {
 		r.indexes[emptying] = append(r.indexes[emptying], p.include(p.tables, p.past.Schema, t))
 	}

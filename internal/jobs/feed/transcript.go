@@ -45,7 +45,9 @@ type transcripts struct {
 
 // gatherHeaders comes before any row is gathered. It adds the Replacements to the sorter.
 func (p *period) gatherHeaders(ctx context.Context) error {
-	p.transcripts = transcripts{aliases: map[transcriptID][]base.IndexID{}, refills: map[refill]bool{}, replaced: map[catalog.TableID]bool{}}
+	p.transcripts = transcripts{
+		aliases: map[transcriptID][]base.IndexID{}, refills: map[refill]bool{}, replaced: map[catalog.TableID]bool{},
+	}
 	var snapshots []snapshot
 	err := p.fetch(ctx, []base.ShardID{p.headerShard}, p.request(shard.FromLog, store.TranscriptHeaderIndex), func(c *shard.Change) error {
 		var header transcript.Header
@@ -166,7 +168,8 @@ func (p *period) addWrite(record *shard.Change) error {
 	if err := p.add(in, listing, key.Number, &listed); err != nil {
 		return err
 	}
-	return p.addChange(in, key.Number, &shard.Change{Index: w.Index, Existed: w.Existed, Exists: w.Exists, Key: w.Key, Before: w.Before, After: w.After})
+	c := shard.Change{Index: w.Index, Existed: w.Existed, Exists: w.Exists, Key: w.Key, Before: w.Before, After: w.After}
+	return p.addChange(in, key.Number, &c)
 }
 
 // writtenRows is the rows of one table that the transcripts of the open transaction have had so far.
