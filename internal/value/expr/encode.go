@@ -58,7 +58,10 @@ func (e *Expr) wire(c *wire.Codec, depth int) {
 	}
 	if !e.wellFormed() {
 		c.Fail()
-	} else if e.Op == In {
+		return
+	}
+	e.MarkCompared()
+	if e.Op == In {
 		e.sorted = allConstant(e.Args[1:]) && slices.IsSortedFunc(e.Args[1:], compareConstants)
 	}
 }
