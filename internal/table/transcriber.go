@@ -175,7 +175,8 @@ func (t *transcriber) addRecord(index base.IndexID, key transcript.Key, value []
 	t.scratch = key.AppendTo(t.scratch[:0])
 	located := t.db.txns.KeyAt(key.Hash, index, t.arena.Copy(t.scratch))
 	t.batch.Writes = append(t.batch.Writes, txn.Write{Key: located, Op: txn.Delete, Value: value})
-	if t.bytes += txn.Charge(t.batch.Writes[len(t.batch.Writes)-1:]); t.bytes > writeset.MaxBytes {
+	t.bytes += txn.Charge(t.batch.Writes[len(t.batch.Writes)-1:])
+	if t.bytes > writeset.MaxBytes {
 		return errTranscriptTooLarge
 	}
 	return nil

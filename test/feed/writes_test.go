@@ -166,14 +166,16 @@ func (s *subscriber) change(at pglogrepl.LSN, table uint32, before, after string
 	if at <= s.lastAt[id] {
 		s.t.Errorf("%s: row %s has a change at %v after one at %v", s.name, id, at, s.lastAt[id])
 	}
-	if s.lastAt[id] = at; s.copies[table] == nil {
+	s.lastAt[id] = at
+	if s.copies[table] == nil {
 		s.copies[table] = map[string]string{}
 	}
 	rows := s.copies[table]
 	if _, has := rows[id]; has != (before != "") {
 		s.t.Errorf("%s: the last change does not fit the copy: %q", s.name, s.histories[id])
 	}
-	if delete(rows, id); after == "" {
+	delete(rows, id)
+	if after == "" {
 		return
 	}
 	values := strings.Split(after, "|")
@@ -248,7 +250,8 @@ func TestEachRowHasPostgresMessages(t *testing.T) {
 			for _, s := range parts {
 				got = slices.AppendSeq(got, maps.Values(s.copies[id]))
 			}
-			if slices.Sort(got); !slices.Equal(got, want) {
+			slices.Sort(got)
+			if !slices.Equal(got, want) {
 				t.Errorf("%s's copy of %s is %v, and the table %v", parts[0].name, table.name, got, want)
 			}
 		}

@@ -65,7 +65,8 @@ func (d *delivery) moveTo(s step) error {
 	if s != d.step && len(d.taken) > 0 {
 		d.taken = map[uint64]bool{}
 	}
-	if d.step = s; s.at == d.transaction.At {
+	d.step = s
+	if s.at == d.transaction.At {
 		return nil
 	}
 	if d.begun && !d.isSkipped() {

@@ -23,7 +23,8 @@ const maxExtents = 1 << 12
 
 // count adds to the Extent of the transaction of a time.
 func (p *period) count(at base.Timestamp, changes uint64, follows base.Timestamp) error {
-	if p.extents[at] = p.extents[at].plus(Extent{changes, follows}); len(p.extents) < maxExtents {
+	p.extents[at] = p.extents[at].plus(Extent{changes, follows})
+	if len(p.extents) < maxExtents {
 		return nil
 	}
 	return p.addExtents()

@@ -164,7 +164,8 @@ func (p *period) gatherSnapshot(ctx context.Context, s snapshot) error {
 	request, tables := p.request(shard.FromSnapshot, slices.Collect(maps.Keys(s.indexes))...), p.tablesOf(s.phase)
 	request.Through = s.at
 	return p.fetch(ctx, p.shards, request, func(c *shard.Change) error {
-		if c.Index = s.indexes[c.Index]; !p.isInPart(tables[c.Index], c.Key) {
+		c.Index = s.indexes[c.Index]
+		if !p.isInPart(tables[c.Index], c.Key) {
 			return nil
 		}
 		if s.phase == emptying {

@@ -38,11 +38,13 @@ func (s *Service) WatchPublications(ctx context.Context) {
 		if !update.Reset && len(update.Changes) == 0 || fault.On("feed.deaf") {
 			return
 		}
-		if k.changes, k.byDatabase = k.changes+1, nil; update.Reset {
+		k.changes, k.byDatabase = k.changes+1, nil
+		if update.Reset {
 			k.names = map[string]bool{}
 		}
 		for _, c := range update.Changes {
-			if k.names[c.Key] = true; c.Deleted {
+			k.names[c.Key] = true
+			if c.Deleted {
 				delete(k.names, c.Key)
 			}
 		}

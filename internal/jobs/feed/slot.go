@@ -205,7 +205,8 @@ func (c *Claim) store(ctx context.Context, change func(*Slot) *Slot) {
 			return nil, errClaimLost
 		}
 		confirmed := c.progress.position()
-		if slot.Confirmed = confirmed.at; c.service.Plane.Version() >= wire.V7 {
+		slot.Confirmed = confirmed.at
+		if c.service.Plane.Version() >= wire.V7 {
 			slot.Count = confirmed.number
 		}
 		return change(slot), nil

@@ -63,7 +63,8 @@ func (p *period) gatherHeaders(ctx context.Context) error {
 		p.aliases[transcriptID{c.Time, key.Transcript}] = aliases
 		for _, r := range header.Replacements {
 			more, err := p.addReplacement(step{c.Time, key.Transcript, r.Step}, r, aliases)
-			if snapshots = append(snapshots, more...); err != nil {
+			snapshots = append(snapshots, more...)
+			if err != nil {
 				return err
 			}
 		}
