@@ -49,7 +49,7 @@ Three more consumers keep copies, whole and in halves, in which each change must
 
     go test ./test/feed -run EachRowHas -seed 3 -blocks 200
 
-It found no fault of the feed in 12 seeds of 200 blocks, and two of its own. It took rows of two tables with one id for the same.
+Seeds 2 to 13, of 200 blocks each, found no fault of the feed, and two of the test. It took rows of two tables with one id for the same.
 And its split never began: after a block has written and rewritten a table, splits wait until the retention has passed, since the old index has no definition. So it now splits before its first rewrite.
 
 ## What is left
