@@ -459,7 +459,7 @@ This page is generated. [README.md](README.md) says how.
 | [2020](2020-count-statements-at-the-gateway.md) | Count statements at the gateway, with atomics | current |
 | [2022](2022-a-console-that-shows-only-what-it-knows.md) | A console that shows only what it knows | current |
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | current |
-| [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | current |
+| [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | superseded in part by [4100](4100-the-feed-sends-writes.md) and [4101](4101-positions-and-ids-in-the-feed-rise.md) |
 | [2202](2202-increments-and-imports-replay-a-feed.md) | Increments and imports replay a feed | current |
 | [2272](2272-breaking-the-feed-undo-and-increments.md) | Breaking the feed, undo and increments | current |
 | [2330](2330-only-a-copy-gets-an-alterations-rows.md) | Only a copy gets an alteration's rows | current |
@@ -484,6 +484,8 @@ This page is generated. [README.md](README.md) says how.
 | [2479](2479-a-row-that-is-too-wide-to-restore.md) | A row that is too wide to restore | current |
 | [4000](4000-serve-only-from-format-6.md) | Serve only from the last release's format | current |
 | [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
+| [4100](4100-the-feed-sends-writes.md) | The feed sends writes, and not just outcomes | current |
+| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current |
 | [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | current |
 | [4251](4251-sequences-have-privileges.md) | Sequences have privileges, and are found only on the path | current |
 
@@ -995,7 +997,7 @@ This page is generated. [README.md](README.md) says how.
 | [2600](2600-a-value-was-carried-past-its-conversion.md) | A transaction that has read a table cannot write once another has converted it | current |
 | [2601](2601-a-removed-node-lost-its-temporary-tables.md) | A session ends if its temporary tables have been taken | current |
 | [2602](2602-a-session-followed-its-databases-name.md) | A session ends if another database takes the name of its own | current |
-| [2603](2603-the-feed-lost-the-writes-of-a-name-swap.md) | The feed has the writes to a table that takes another's name | current |
+| [2603](2603-the-feed-lost-the-writes-of-a-name-swap.md) | The feed has the writes to a table that takes another's name | superseded in part by [4100](4100-the-feed-sends-writes.md) |
 | [2604](2604-the-feed-truncated-an-unknown-schema.md) | The feed truncated a table in a schema called ??? | current |
 | [2605](2605-an-indexed-function-was-bound-again.md) | A function's copy keeps the functions that it calls | current |
 | [2606](2606-a-table-that-was-logged-for-a-while.md) | A late consumer missed a table that was logged only for a while | current |
@@ -1060,7 +1062,7 @@ This page is generated. [README.md](README.md) says how.
 | [2853](2853-an-arriving-replica-is-no-copy.md) | An arriving replica is no copy | current |
 | [2854](2854-more-small-differences.md) | More small differences from PostgreSQL | current |
 | [3000](3000-the-unique-keys-of-a-commits-time.md) | The feed did not know the unique keys of a commit's time | current |
-| [3001](3001-a-circle-stopped-the-feed.md) | A circle of unique values stopped the feed | current |
+| [3001](3001-a-circle-stopped-the-feed.md) | A circle of unique values stopped the feed | superseded in part by [4100](4100-the-feed-sends-writes.md) |
 | [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3005](3005-lent-values-are-repaid.md) | A setval waited for values that nobody held any longer | current |
@@ -1123,7 +1125,7 @@ This page is generated. [README.md](README.md) says how.
 | [3213](3213-an-empty-node-whose-join-was-gone.md) | `status` misadvised an empty node whose `--join` was gone | current |
 | [3214](3214-no-split-after-many-dropped-indexes.md) | No shard could be split after 20,000 dropped indexes | current |
 | [3215](3215-a-restore-replaced-a-function.md) | A restore replaced a function of the same name | current |
-| [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | current |
+| [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3300](3300-judge-a-copy-by-its-columns.md) | A copy from before any lock lost a write | current |
 | [3301](3301-a-begin-after-a-drop-and-a-create.md) | A BEGIN after a DROP and a CREATE kept no writer out | current |
 | [3302](3302-a-write-between-a-drop-and-a-create.md) | A write between a DROP and a CREATE is still dropped | current |
@@ -1147,7 +1149,7 @@ This page is generated. [README.md](README.md) says how.
 | [3333](3333-a-replaced-routing-trigger-lost-rows.md) | A replaced trigger that routes rows lost them | current |
 | [3334](3334-a-function-took-another-tables-row.md) | A function took another table's row | superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md) |
 | [3335](3335-others-cannot-tell-bad-input-from-a-limit.md) | OTHERS cannot tell all bad input from our limits | current |
-| [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
+| [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
 | [3342](3342-an-increment-ended-within-a-commit.md) | An increment that ended within a commit lost a dropped sequence's value | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3343](3343-a-backup-leaves-a-record.md) | An increment followed a plain backup of a copy | current |
@@ -1158,7 +1160,7 @@ This page is generated. [README.md](README.md) says how.
 | [3348](3348-an-import-computed-in-utc.md) | An import computed in UTC | current |
 | [3349](3349-a-restore-heeded-the-output-style.md) | A restore heeded its session's output style | current |
 | [3350](3350-rows-that-ran-together-alike.md) | Rows without a key ran together alike | current |
-| [3351](3351-the-feed-lost-a-value-before-a-drop-column.md) | The feed lost a value that was written before a DROP COLUMN | current |
+| [3351](3351-the-feed-lost-a-value-before-a-drop-column.md) | The feed lost a value that was written before a DROP COLUMN | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3352](3352-a-lost-manifest-stopped-all-backups.md) | A full backup's lost manifest stopped all later backups | current |
 | [3353](3353-a-past-reader-saw-moved-rows-twice.md) | A reader of past definitions saw moved rows twice | current |
 | [3354](3354-a-restore-to-a-moment-skipped-a-counter.md) | A restore to a moment skipped a sequence's counter | current |
@@ -1203,7 +1205,7 @@ This page is generated. [README.md](README.md) says how.
 | [3509](3509-what-a-check-of-the-last-mends-found.md) | What a check of 3551, 3660, 3670 and 3671 found | current. Open |
 | [3510](3510-ddl-stopped-a-chain-of-backups.md) | One DROP COLUMN stopped a chain of backups | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
-| [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |
+| [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3530](3530-others-caught-an-upgrades-refusal.md) | OTHERS caught the refusal of an upgrade or an invalid index | current |
 | [3531](3531-others-missed-bad-input.md) | OTHERS missed plain bad input | current |
 | [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | current |
