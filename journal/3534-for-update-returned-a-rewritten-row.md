@@ -1,6 +1,6 @@
 # FOR UPDATE returned a row that its own list had written
 
-Status: current.
+Status: superseded by [4200](4200-work-in-the-order-of-postgresql.md).
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check ([3404](3404-corners-that-are-left.md)). `SELECT bump(id) FROM t FOR UPDATE` returned the rows that `bump` updates.

@@ -63,7 +63,8 @@ type txnBlock struct {
 	schemas    schemaCharge
 	credit     admission.Credit
 	lastCommit base.Timestamp
-	period     uint64 // rises whenever the statements that were parsed so far get their types for good: see infer.go
+	scriptTime time.Time // when the running query came, if it has several statements
+	period     uint64    // rises whenever the statements that were parsed so far get their types for good: see infer.go
 }
 
 // blockState is the part of a txnBlock that is cleared when the block ends.
@@ -411,13 +412,22 @@ func (b *txnBlock) control(ctx context.Context, statement *pg.TransactionStmt) (
 	return "", pgerr.Unsupported("PREPARE TRANSACTION")
 }
 
+// messageTime returns when a statement or a transaction that starts now counts as begun. As in
+// PostgreSQL, all those of one query have the time of the query.
+func (b *txnBlock) messageTime(now time.Time) time.Time {
+	if b.scriptTime.IsZero() {
+		return now
+	}
+	return b.scriptTime
+}
+
 func (b *txnBlock) begin(options []*pg.Node) error {
 	if b.kind == explicit {
 		b.notices.warn(pgerr.New(pgerr.ActiveTransaction, "there is already a transaction in progress"))
 	}
 	b.kind = explicit
 	if b.began.IsZero() {
-		b.began = time.Now()
+		b.began = b.messageTime(time.Now())
 	}
 	return eachMode(options, b.setMode)
 }
@@ -440,7 +450,7 @@ func (b *txnBlock) end(ctx context.Context, commit, chain bool) (command string,
 		command, err = "ROLLBACK", b.rollback(nil)
 	}
 	if chain && err == nil {
-		b.blockState = blockState{kind: explicit, isolation: ended.isolation, readOnly: ended.readOnly, began: time.Now(), before: b.settings.Snapshot()}
+		b.blockState = blockState{kind: explicit, isolation: ended.isolation, readOnly: ended.readOnly, began: b.messageTime(time.Now()), before: b.settings.Snapshot()}
 	}
 	return command, err
 }

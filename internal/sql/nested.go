@@ -108,7 +108,8 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 	if err != nil {
 		return outcome, err
 	}
-	restrictedBy, countsAs, params := s.restrictedBy, s.countsAs, env.Params
+	restrictedBy, countsAs, params, role := s.restrictedBy, s.countsAs, env.Params, s.calls.role
+	s.calls.role = text.Role
 	var statement *Statement
 	defer func() {
 		if err != nil {
@@ -120,6 +121,7 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 			}
 		}
 		s.restrictedBy, s.countsAs, env.Params, env.Zone = restrictedBy, countsAs, params, s.Location()
+		s.calls.role = role
 		pop()
 	}()
 	q, err := s.engine.plans.parseWith(text.Text, variables)

@@ -42,6 +42,7 @@ type callStack struct {
 	noticed    bool      // one has sent the client a notice, so that its statement cannot be retried unseen
 	cursors    int       // counts those that have been given names
 	used       sightings
+	role       plpgsql.Role // of the innermost statement that one is running
 }
 
 // A view is what a routine that is not volatile sees of the tables: just what its caller does.
@@ -141,6 +142,7 @@ func (s *Session) checkExecute(schema *catalog.Schema, routines ...*catalog.Tabl
 func (s *Session) invoke(caller *expr.Env, schema *catalog.Schema, object *catalog.Table, call plpgsql.Call) error {
 	c, r := &s.calls, object.Routine
 	fromStatement := caller != c.env
+	call.IsNonAtomic = s.isNonAtomic(r)
 	defer s.enterRoutines(caller)()
 	program, err := s.engine.programs.get(r, c.env)
 	if err != nil {
@@ -185,6 +187,17 @@ func (s *Session) invoke(caller *expr.Env, schema *catalog.Schema, object *catal
 		}()
 	}
 	return program.Run(routineHost{s}, call)
+}
+
+// isNonAtomic reports whether PostgreSQL would let a routine commit, if it were called now. That takes a chain of
+// plain procedures and DO blocks, which the client has begun outside a transaction block.
+func (s *Session) isNonAtomic(r *catalog.Routine) bool {
+	if !r.Procedure && r.Name != anonymousBlock || r.Language != catalog.PLpgSQL || r.Definer || len(r.Settings) > 0 {
+		return false
+	} else if s.calls.env != nil {
+		return s.calls.role == plpgsql.NonAtomicCall
+	}
+	return s.block.kind != explicit && s.block.scriptTime.IsZero()
 }
 
 // enterDatabaseOf has names mean those of an object's database until leave is called. A superuser can write to another than its session's.

@@ -120,7 +120,7 @@ func (s *Session) Location() *time.Location { return s.settings.Planner.Zone }
 func (s *Session) TransactionTime() time.Time {
 	s.block.enter()
 	if s.block.began.IsZero() {
-		s.block.began = time.Now()
+		s.block.began = s.block.messageTime(time.Now())
 	}
 	return s.block.began
 }
@@ -130,7 +130,7 @@ func (s *Session) statementTime(now time.Time) time.Time {
 	if s.calls.env != nil {
 		return s.calls.env.StatementTime
 	} else if s.began.IsZero() {
-		s.began = now
+		s.began = s.block.messageTime(now)
 	}
 	return s.began
 }
@@ -139,7 +139,7 @@ func (s *Session) statementTime(now time.Time) time.Time {
 func (s *Session) setTimes(env *expr.Env) {
 	now := time.Now()
 	if s.block.began.IsZero() {
-		s.block.began = now
+		s.block.began = s.block.messageTime(now)
 	}
 	env.TransactionTime, env.StatementTime = s.block.began, s.statementTime(now)
 }

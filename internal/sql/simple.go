@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/syntax"
@@ -26,6 +27,10 @@ func (s *Session) Query(ctx context.Context, text string) (err error) {
 	statements, err := s.parseQuery(ctx, text)
 	if err != nil {
 		return err
+	}
+	if len(statements) > 1 {
+		s.block.scriptTime = time.Now()
+		defer func() { s.block.scriptTime = time.Time{} }()
 	}
 	lastControl := -1 // the last statement that may begin a block
 	for i := range statements {

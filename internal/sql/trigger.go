@@ -21,17 +21,24 @@ import (
 type firing struct {
 	session    *Session
 	env        *expr.Env // the statement's
-	statements []table.Change
+	statements []firedStatement
+	ended      bool // the statement's own AFTER triggers are in the queue
 	queue      []afterEvent
 }
 
-// An afterEvent is a call of an AFTER trigger for a row.
+// A firedStatement is a table and an event whose BEFORE triggers have fired.
+type firedStatement struct {
+	table.Change
+	first, end int // where the queue has its AFTER triggers
+}
+
+// An afterEvent is a call of an AFTER trigger, unless its trigger has been set to nil.
 type afterEvent struct {
 	table     *catalog.Table
 	trigger   *catalog.Trigger
 	event     catalog.Events
 	isPartial bool
-	rows      []byte // the old one and then the new one, where there are such
+	rows      []byte // the old one and then the new one, where a row trigger has such
 }
 
 // afterEventBytes is what an afterEvent takes in a queue that grows, without its rows.
@@ -113,16 +120,52 @@ func (f *firing) enterAction(schema *catalog.Schema, trigger *catalog.Trigger, c
 	}, nil
 }
 
-func (f *firing) BeforeStatement(c table.Change) error {
-	if slices.ContainsFunc(f.statements, func(known table.Change) bool { return known.Table.ID == c.Table.ID && known.Event == c.Event }) {
-		return nil
-	}
-	f.statements = append(f.statements, c)
-	return f.fireForStatement(c, true)
+func (f *firing) find(c table.Change) int {
+	return slices.IndexFunc(f.statements, func(known firedStatement) bool { return known.Table.ID == c.Table.ID && known.Event == c.Event })
 }
 
-func (f *firing) fireForStatement(c table.Change, before bool) error {
-	_, err := f.each(c, before, false, func(trigger *catalog.Trigger) (bool, error) { return true, f.fire(trigger, c, func([]datum.Datum) {}) })
+func (f *firing) BeforeStatement(c table.Change) error {
+	if c.IsAction {
+		if err := f.endStatement(); err != nil {
+			return err
+		}
+	}
+	if f.find(c) >= 0 {
+		return nil
+	}
+	f.statements = append(f.statements, firedStatement{Change: c})
+	_, err := f.each(c, true, false, func(trigger *catalog.Trigger) (bool, error) { return true, f.fire(trigger, c, func([]datum.Datum) {}) })
+	return err
+}
+
+// AfterStatement queues a statement's triggers. As in PostgreSQL, they replace those of an earlier action on the same table.
+func (f *firing) AfterStatement(c table.Change) error {
+	fired := &f.statements[f.find(c)]
+	for i := fired.first; i < fired.end; i++ {
+		f.queue[i].trigger = nil
+	}
+	fired.first = len(f.queue)
+	_, err := f.each(c, false, false, func(trigger *catalog.Trigger) (bool, error) {
+		f.queue = append(f.queue, afterEvent{table: c.Table, trigger: trigger, event: c.Event})
+		return true, f.env.Memory.Grow(afterEventBytes, "the calls of AFTER triggers")
+	})
+	fired.end = len(f.queue)
+	return err
+}
+
+// endStatement calls AfterStatement for the statement's own writes, which end before its first action.
+func (f *firing) endStatement() (err error) {
+	if f.ended {
+		return nil
+	}
+	f.ended = true
+	// PostgreSQL ends the update of an upsert before its insert.
+	if len(f.statements) > 1 && f.statements[0].Event == catalog.OnInsert && f.statements[0].Table == f.statements[1].Table {
+		slices.Reverse(f.statements[:2])
+	}
+	for i := 0; i < len(f.statements) && err == nil; i++ {
+		err = f.AfterStatement(f.statements[i].Change)
+	}
 	return err
 }
 
@@ -155,14 +198,18 @@ func (f *firing) AfterRow(c table.Change) error {
 }
 
 // finish fires the AFTER triggers.
-func (f *firing) finish() (err error) {
+func (f *firing) finish() error {
+	err := f.endStatement()
 	for _, e := range f.queue {
+		if e.trigger == nil {
+			continue
+		}
 		c := table.Change{Table: e.table, Event: e.event, IsPartial: e.isPartial}
 		for _, side := range []struct {
 			row   *[]datum.Datum
 			lacks catalog.Events
 		}{{&c.Old, catalog.OnInsert}, {&c.New, catalog.OnDelete}} {
-			if e.event != side.lacks && err == nil {
+			if e.trigger.EachRow && e.event != side.lacks && err == nil {
 				*side.row = make([]datum.Datum, len(e.table.Columns))
 				e.rows, err = datum.DecodeValues(e.rows, *side.row)
 			}
@@ -170,13 +217,6 @@ func (f *firing) finish() (err error) {
 		if err == nil {
 			err = f.fire(e.trigger, c, func([]datum.Datum) {})
 		}
-	}
-	// PostgreSQL ends the update of an upsert before its insert.
-	if len(f.statements) > 1 && f.statements[0].Event == catalog.OnInsert && f.statements[0].Table == f.statements[1].Table {
-		slices.Reverse(f.statements[:2])
-	}
-	for i := 0; i < len(f.statements) && err == nil; i++ {
-		err = f.fireForStatement(f.statements[i], false)
 	}
 	return err
 }

@@ -30,6 +30,8 @@ type Locking struct {
 	Residual Predicate
 	// SkipsWritten passes over the rows that another part of the statement has written, as PostgreSQL does.
 	SkipsWritten bool
+	// OnlyLocks says that the caller will not write the rows. It may then skip a row that a routine has written, too.
+	OnlyLocks bool
 	// ReadsAll says that the caller reads every column that it can name, so that it may be copying the row.
 	ReadsAll bool
 }
@@ -140,7 +142,7 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 	case absent(newest):
 		return txn.Entry{}, nil
 	case l.isOverwritten(newest):
-		if _, err := l.HasWritten(l.table.Table, Ref{newest}); l.Triggers() != nil { // which only a write has
+		if _, err := l.HasWritten(l.table.Table, Ref{newest}); l.Triggers() != nil && !l.how.OnlyLocks {
 			return txn.Entry{}, err
 		}
 		return txn.Entry{}, nil

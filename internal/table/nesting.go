@@ -33,11 +33,13 @@ type positions struct{ from, to int }
 
 // Triggers is told of a statement's writes to the tables that have triggers.
 type Triggers interface {
-	// BeforeStatement comes before any row. It ignores a write that it has been told of.
+	// BeforeStatement comes before any row. It fires once for each table and event, however often it is called.
 	BeforeStatement(Change) error
 	// BeforeRow may change New in place. It reports false if the row is to be left alone.
 	BeforeRow(Change) (bool, error)
 	AfterRow(Change) error
+	// AfterStatement ends a foreign key's action, which BeforeStatement has begun.
+	AfterStatement(Change) error
 }
 
 // A Change is a write to a table, or to one row of it.
@@ -201,10 +203,11 @@ func (s *Statement) HasWritten(table *catalog.Table, row Ref) (bool, error) {
 	return s.wrote(b.Last(b.Find(s.txn.db.compile(table)), row.entry.Key))
 }
 
-// RoutineHasWritten reports whether a statement that has interrupted s has replaced a row.
-func (s *Statement) RoutineHasWritten(table *catalog.Table, row Ref) bool {
-	_, err := s.HasWritten(table, row)
-	return errors.Is(err, errTriggered)
+// IsRewritten reports whether the transaction has replaced a row since s began: in s, in a routine, or in a later statement.
+// FOR UPDATE asks as it passes a row on, and so skips the same rows however far ahead it has locked.
+func (s *Statement) IsRewritten(table *catalog.Table, row Ref) bool {
+	b := &s.txn.buffer
+	return b.Len() > s.start && b.Last(b.Find(s.txn.db.compile(table)), row.entry.Key) >= s.start
 }
 
 // wrote is given the position of the last write to a row that the statement wants to write. If a routine
@@ -216,28 +219,19 @@ func (s *Statement) wrote(position int) (bool, error) {
 	return position >= s.start, nil
 }
 
-// beginAction tells the triggers of a foreign key's actions, whether or not those find a row.
-func (s *Statement) beginAction(fk *foreignKey, removals []removal) error {
-	for i := 0; i < len(removals) && s.Fires(fk.child.Table); i++ {
-		if changesChildren(fk.actionFor(removals[i])) {
-			change := fk.changeFor(&removals[i])
-			change.ActionStart = s.txn.buffer.Len()
-			if err := s.Triggers().BeforeStatement(change); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 func (fk *foreignKey) changeFor(r *removal) Change {
+	change := Change{Table: fk.child.Table, IsAction: true, ActionStart: r.actedAt, Event: catalog.OnUpdate, Assigned: fk.Columns}
 	switch {
 	case r.next == nil && fk.actionFor(*r) == catalog.Cascade:
-		return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnDelete}
+		change.Event, change.Assigned = catalog.OnDelete, nil
 	case r.next == nil && len(fk.Cleared) > 0:
-		return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnUpdate, Assigned: fk.Cleared}
+		change.Assigned = fk.Cleared
 	}
-	return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnUpdate, Assigned: fk.Columns}
+	return change
+}
+
+func (c *Change) firesTriggers() bool {
+	return slices.ContainsFunc(c.Table.Triggers, func(t catalog.Trigger) bool { return t.FiresOn(c.Event, c.Assigned) })
 }
 
 // Replace updates a locked row or, without New, deletes it. It checks the new row, and fires the table's triggers.
@@ -253,7 +247,7 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 			return false, err
 		}
 		n = len(c.New)
-	} else if slices.ContainsFunc(c.Table.Triggers, func(t catalog.Trigger) bool { return t.FiresOn(c.Event, c.Assigned) }) {
+	} else if c.firesTriggers() {
 		return false, errMissedTrigger // the action runs in the commit, or under a later schema than its statement
 	}
 	if c.New == nil {

@@ -340,7 +340,7 @@ type removal struct {
 	encoded   []byte
 	old, next keyValue // next is what the row has in its place, or nil if the row is deleted
 	position  int      // of the write
-	actedAt   int      // how many writes came before the action on its first child, or 0 until then
+	actedAt   int      // how many writes came before its action, if that fires triggers
 }
 
 func (fk *foreignKey) actionFor(r removal) catalog.Action {

@@ -9,7 +9,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/writeset"
@@ -124,7 +123,7 @@ const cycleCheckRounds, maxRoundsPerKey = 2048, 16
 // runActions runs the actions for the writes from a position on, then those for the writes that
 // they have made, and so on. It ends because each round writes, and a transaction's size is bounded.
 func (s *Statement) runActions(ctx context.Context, from int) error {
-	b, unchecked, first := &s.txn.buffer, from, from
+	b, runner, first := &s.txn.buffer, actionRunner{Statement: s, unchecked: from, listed: from}, from
 	for round := 1; from < b.Len(); round++ {
 		if round%cycleCheckRounds == 0 && round > maxRoundsPerKey*b.KeysWrittenSince(first) {
 			return pgerr.New(pgerr.StatementTooComplex, "the actions of foreign keys change the same rows again and again")
@@ -141,29 +140,23 @@ func (s *Statement) runActions(ctx context.Context, from int) error {
 			return r.OnDelete == catalog.NoAction && r.OnUpdate == catalog.NoAction
 		})
 		slices.SortStableFunc(references, func(a, b catalog.Reference) int { return restricts(a) - restricts(b) })
-		var done []*foreignKey
+		var actions []action
 		err := s.eachKey(ctx, references, func(fk *foreignKey) error {
 			removals, err := fk.removalsIn(b, from, to, func(action catalog.Action) bool { return action != catalog.NoAction })
 			if err != nil {
 				return err
 			}
 			removals = slices.DeleteFunc(removals, func(r removal) bool { return s.txn.nesting.made(r.position) })
-			if err := s.beginAction(fk, removals); err != nil {
-				return err
-			}
-			if slices.ContainsFunc(done, fk.cascadesLike) { // if 1 became 2 and 2 became 3, the children of 1 would now move on to 3
+			// If 1 became 2 and 2 became 3, a twin of an earlier key would move the children of 1 on to 3.
+			if slices.ContainsFunc(actions, func(a action) bool { return fk.cascadesLike(a.fk) }) {
 				removals = slices.DeleteFunc(removals, func(r removal) bool { return r.next != nil })
 			}
-			done = append(done, fk)
-			// If an action removed a duplicate, nothing would refuse it, and its own actions would reach the other row's children.
-			if len(removals) > 0 && slices.ContainsFunc(s.writtenTables(unchecked), func(t *catalog.Table) bool { return t.ID == fk.child.ID }) {
-				if err := s.checkUnique(ctx, unchecked); err != nil {
-					return err
-				}
-				unchecked = b.Len()
-			}
-			return s.txn.searchChildren(ctx, fk, removals, applyAction)
+			actions = append(actions, action{fk, removals})
+			return nil
 		})
+		if err == nil {
+			err = runner.run(ctx, actions)
+		}
 		if err != nil {
 			return err
 		}
@@ -231,45 +224,66 @@ const (
 	observe                // like refuse, but it takes no locks, and so waits for no transaction
 )
 
+// A childSearch finds the rows that refer to some removed keys, in a statement that reads the present.
+type childSearch struct {
+	*Statement
+	action
+	mode  searchMode
+	byKey map[string]*removal
+}
+
 // searchChildren deals with the rows that refer to some removed keys, and records the search for the commit.
 func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []removal, mode searchMode) error {
-	if len(removals) == 0 {
-		return nil
+	c, err := t.openSearch(ctx, action{fk, removals}, mode)
+	if c == nil {
+		return err
+	}
+	defer c.reader.Rollback()
+	err = c.visitChildren(ctx, func(r *removal, row *Row) error { return c.actOn(c.fk, r, row) })
+	if err := c.conclude(ctx, t.buffer.Len() > c.start, err); err != nil {
+		return err
+	}
+	return c.finishUpdates(ctx)
+}
+
+// openSearch returns nil if there is nothing to search for. Otherwise the caller must roll the search's reader back.
+func (t *Txn) openSearch(ctx context.Context, a action, mode searchMode) (*childSearch, error) {
+	if len(a.removals) == 0 {
+		return nil, nil
 	}
 	if err := t.AwaitDependencies(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	if mode != observe && locksKeys() && !t.db.reached(wire.V6) {
-		if err := t.lockRemovals(ctx, fk, removals); err != nil {
-			return err
-		}
-	}
-	s, fk, err := t.beginSearch(ctx, fk.child.ID, fk.ID)
+	s, fk, err := t.beginSearch(ctx, a.fk.child.ID, a.fk.ID)
 	if s == nil {
-		return err
+		return nil, err
 	}
-	defer s.reader.Rollback()
-	byKey := make(map[string]*removal, len(removals))
-	for i := range removals {
-		r := &removals[i]
+	c := &childSearch{s, action{fk, a.removals}, mode, make(map[string]*removal, len(a.removals))}
+	for i := range c.removals {
+		r := &c.removals[i]
 		r.encoded = fk.encode(fk.index, r.old) // the index may be another by now
-		byKey[string(r.encoded)] = r
+		c.byKey[string(r.encoded)] = r
 	}
-	err = s.visitChildren(ctx, fk, removals, byKey, mode)
-	if err == nil && t.buffer.Len() > s.start || dependsOnRows(err) {
-		err = cmp.Or(t.confirmTakenKeys(ctx, fk, removals), err)
+	return c, nil
+}
+
+// conclude follows visitChildren, and is given its error. It records the search for the commit.
+func (c *childSearch) conclude(ctx context.Context, foundAny bool, err error) error {
+	t := c.txn
+	if err == nil && foundAny || dependsOnRows(err) {
+		err = cmp.Or(t.confirmTakenKeys(ctx, c.fk, c.removals), err)
 	}
 	if err != nil {
 		return err
 	}
 	fault.Reach("table.searched")
-	for _, r := range removals {
+	for _, r := range c.removals {
 		if err := t.buffer.Charge(len(r.encoded) + searchOverhead); err != nil {
 			return err
 		}
-		t.keyChecks.state().searches[fk.searchName(r.encoded)] = search{s.snapshot, s.start}
+		t.keyChecks.state().searches[c.fk.searchName(r.encoded)] = search{c.snapshot, c.start}
 	}
-	return s.finishUpdates(ctx)
+	return nil
 }
 
 // confirmTakenKeys follows an action or a refusal. It fails if the transaction itself had given a row one of the removed keys,
@@ -310,29 +324,10 @@ func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []r
 	return nil
 }
 
-// lockRemovals waits for the transactions that have come to refer to some keys, and keeps others from doing so.
-// Since wire.V6 the locks of the keys' rows do that.
-func (t *Txn) lockRemovals(ctx context.Context, fk *foreignKey, removals []removal) error {
-	for some := range slices.Chunk(removals, maxUniqueKeys) {
-		var locks []txn.Lock
-		for _, r := range some {
-			marks, err := t.db.marksOf(fk, r.old)
-			if err != nil {
-				return err
-			}
-			for _, mark := range marks {
-				locks = append(locks, txn.Lock{Key: mark, Mode: txn.KeyRemove})
-			}
-		}
-		if _, err := t.lock(ctx, locks, txn.Block, txn.NoValues); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Statement) visitChildren(ctx context.Context, fk *foreignKey, removals []removal, byKey map[string]*removal, mode searchMode) error {
-	removalOf := func(row []datum.Datum) *removal { return byKey[string(fk.encode(fk.index, fk.referredTo(row)))] }
+// visitChildren passes act each child that an action has to change. It fails for a child that stands in the way.
+func (c *childSearch) visitChildren(ctx context.Context, act func(*removal, *Row) error) error {
+	s, fk, removals, mode := c.Statement, c.fk, c.removals, c.mode
+	removalOf := func(row []datum.Datum) *removal { return c.byKey[string(fk.encode(fk.index, fk.referredTo(row)))] }
 	scan, err := s.childScan(fk, removals)
 	if err != nil {
 		return err
@@ -362,7 +357,7 @@ func (s *Statement) visitChildren(ctx context.Context, fk *foreignKey, removals 
 		case mode != applyAction || !changesChildren(fk.actionFor(*r)):
 			return fk.errStillReferenced(r.old)
 		default:
-			if err := s.actOn(fk, r, row); err != nil {
+			if err := act(r, row); err != nil {
 				return err
 			}
 		}
@@ -425,8 +420,7 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 	}
 	action, child, env := fk.actionFor(*r), fk.child.Table, s.env()
 	change := fk.changeFor(r)
-	r.actedAt = cmp.Or(r.actedAt, s.txn.buffer.Len())
-	change.Old, change.ActionStart = row.Values, r.actedAt
+	change.Old = row.Values
 	if change.Event == catalog.OnDelete {
 		_, err := s.Replace(change, row.Ref, 0)
 		return err

@@ -1,11 +1,8 @@
 package routines
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -40,15 +37,34 @@ func TestATriggersConditionSeesTheParentsChangeButNotItsAction(t *testing.T) {
 	}
 }
 
-// PostgreSQL ends the action for one parent before it begins the next.
-func TestKnownBugATriggersConditionSeesAPartOfAnotherParentsAction(t *testing.T) {
+func TestTheActionForOneParentEndsBeforeTheNextBegins(t *testing.T) {
 	t.Parallel()
 	conn := startFamilies(t)
 	conn.Do("CREATE TRIGGER a BEFORE DELETE ON child FOR EACH ROW WHEN (seen() IN ('06', '03')) EXECUTE FUNCTION note()")
 	conn.Do("DELETE FROM parent")
-	var bug error
-	if got := strings.Join(conn.Rows(firedTriggers), " "); got != "a|6" {
-		bug = fmt.Errorf("the trigger has fired %q, and not for all six", got)
+	gives(t, conn, firedTriggers, "a|6")
+}
+
+func TestARowTriggersConditionDoesNotSeeWhatItsActionsStatementTriggerWrote(t *testing.T) {
+	t.Parallel()
+	conn := startFamilies(t)
+	conn.Do(`CREATE FUNCTION noted() RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN EXISTS (SELECT FROM log); END';
+		CREATE TRIGGER first BEFORE DELETE ON child EXECUTE FUNCTION note();
+		CREATE TRIGGER second AFTER DELETE ON child FOR EACH ROW WHEN (noted()) EXECUTE FUNCTION note()`)
+	conn.Do("DELETE FROM parent WHERE id = 1")
+	gives(t, conn, firedTriggers, "first|1")
+}
+
+// PostgreSQL refuses these updates, since it wants keys to be unique after each row.
+func TestChildrenWithTriggersFollowParentsThatTakeEachOthersKeys(t *testing.T) {
+	t.Parallel()
+	conn := startFamilies(t)
+	conn.Do(`ALTER TABLE child ADD other int REFERENCES parent ON UPDATE CASCADE; UPDATE child SET other = parent;
+		CREATE TRIGGER a BEFORE UPDATE ON child FOR EACH ROW EXECUTE FUNCTION note()`)
+	for key, want := range map[string]string{"id + 1": "3|3 2|2", "id - 1": "1|1 0|0", "3 - id": "1|1 2|2"} {
+		conn.Do("BEGIN; UPDATE parent SET id = " + key)
+		gives(t, conn, "SELECT parent, other FROM child WHERE id < 3 ORDER BY id", want)
+		gives(t, conn, firedTriggers, "a|12")
+		conn.Do("ROLLBACK")
 	}
-	knownbug.Expect(t, bug)
 }

@@ -15,19 +15,12 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
 		CREATE TABLE times (id int PRIMARY KEY, at timestamptz, day date);
 		INSERT INTO times VALUES (1, '2020-01-01', '2020-01-01'), (2, 'infinity', '300000-01-01');
-		CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
 		CREATE TABLE twin (LIKE t); INSERT INTO twin VALUES (2, 0);
 		CREATE FUNCTION to_json(r t) RETURNS json LANGUAGE sql RETURN json '0';
 		CREATE FUNCTION shown(r twin) RETURNS json LANGUAGE plpgsql AS 'BEGIN RETURN to_json(r); END';
 		CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
 			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$;
 		CREATE FUNCTION kind(r t) RETURNS text LANGUAGE sql RETURN 'row'; CREATE FUNCTION kind(s text) RETURNS text LANGUAGE sql RETURN 'text';
-		CREATE TABLE pair (id int PRIMARY KEY, n int); INSERT INTO pair VALUES (1, 0), (2, 0);
-		CREATE FUNCTION touch() RETURNS int LANGUAGE sql AS 'UPDATE pair SET n = n + 1 WHERE id = 2 RETURNING 0';
-		CREATE FUNCTION visits() RETURNS int LANGUAGE plpgsql AS $$DECLARE r record; count int = 0;
-			BEGIN FOR r IN SELECT id FROM pair ORDER BY id FOR UPDATE LOOP count = count + 1 + touch(); END LOOP; RETURN count; END$$;
-		CREATE FUNCTION wrapped() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN touch(); END';
-		CREATE VIEW setting AS SELECT current_setting('my.x') AS x FROM t;
 		CREATE TABLE grows (a int); INSERT INTO grows VALUES (1);
 		CREATE FUNCTION passed(r grows) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r::text; END';
 		CREATE VIEW passes AS SELECT passed(s) FROM (SELECT * FROM grows) s`)
@@ -43,17 +36,7 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		CREATE FUNCTION defaulted(city text DEFAULT (a_slip()).city) RETURNS text LANGUAGE sql AS 'SELECT city'`)
 	conn.Do("DROP TYPE mood CASCADE; ALTER TABLE bill ADD extra text")
 	conn.Do("ALTER TABLE slip DROP note; ALTER TABLE slip RENAME city TO town; ALTER TABLE slip ADD city text DEFAULT 'Oslo'")
-	conn.Do(`CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE); CREATE TABLE log (what text);
-		INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1);
-		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (TG_LEVEL); RETURN OLD; END';
-		CREATE FUNCTION noted() RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN EXISTS (SELECT FROM log); END';
-		CREATE TRIGGER first BEFORE DELETE ON child EXECUTE FUNCTION note();
-		CREATE TRIGGER second AFTER DELETE ON child FOR EACH ROW WHEN (noted()) EXECUTE FUNCTION note()`)
-	conn.Do("DELETE FROM parent")
-	conn.Do("SET my.x = 'old'")
-	conn.Do("CREATE TABLE stamps AS SELECT statement_timestamp(); SELECT pg_sleep(0.001); INSERT INTO stamps SELECT statement_timestamp()")
 	for _, c := range []struct{ query, postgres string }{
-		{"SELECT count(*) WHERE EXISTS (SELECT bump() FROM t FOR UPDATE)", "0"},
 		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
 		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
 		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
@@ -63,11 +46,6 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 		{"SELECT try($$extract(julian FROM now())$$)", "ok"},
 		{"SELECT try($$'a'::text ~<~ 'b'$$)", "ok"},
 		{"SELECT try($$date 'Mon 1999.032'$$)", "caught"},
-		{"SELECT what FROM log", "STATEMENT"},
-		{"SELECT visits()", "2"},
-		{"SELECT id, wrapped() FROM pair ORDER BY id FOR UPDATE", "1|0"},
-		{"SELECT count(DISTINCT statement_timestamp) FROM stamps", "1"},
-		{"SELECT set_config('my.x', 'new', true), x FROM setting", "new|new"},
 		{"SELECT kind(t) FROM t", "row"},
 		{"SELECT * FROM passes", "(1,)"},
 		{"SELECT * FROM billed", "bank"},

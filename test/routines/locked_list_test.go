@@ -1,6 +1,7 @@
 package routines
 
 import (
+	"errors"
 	"testing"
 
 	"ledgerline/internal/tools/testcluster"
@@ -25,4 +26,28 @@ func TestForUpdateSkipsARowThatItsListHasWritten(t *testing.T) {
 		gives(t, conn, query, want)
 	}
 	gives(t, conn, "SELECT n FROM t ORDER BY id", "6 0")
+}
+
+func TestASelectListIsComputedAgainForARowThatHasChanged(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	conn, rival := node.Connect(), node.Connect()
+	// The function waits for the rival's advisory lock, which shows that it runs before the row is locked.
+	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0); CREATE TABLE log (n int);
+		CREATE FUNCTION noted(n int) RETURNS int LANGUAGE sql AS
+			'SELECT pg_advisory_xact_lock(1); INSERT INTO log VALUES (n) RETURNING n'`)
+	rival.Do("BEGIN; SELECT pg_advisory_xact_lock(1)")
+	done := conn.Go("INSERT INTO log SELECT 100 + noted(n) FROM t WHERE n < 9 ORDER BY id FOR UPDATE")
+	watcher := node.Connect()
+	testcluster.Eventually(t, "the function's wait", func() error {
+		if watcher.Int("SELECT count(*) FROM pg_locks WHERE NOT granted") == 0 {
+			return errors.New("nobody waits")
+		}
+		return nil
+	})
+	rival.Do("UPDATE t SET n = 5 * id; COMMIT")
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	gives(t, conn, "SELECT n FROM log ORDER BY n", "0 0 5 105")
 }

@@ -82,3 +82,12 @@ func TestAColumnsDefaultNeverHasAnOutdatedArgument(t *testing.T) {
 	conn.Do("ALTER TABLE t ALTER vat DROP DEFAULT;" + define("21") + "ALTER TABLE t ALTER vat SET DEFAULT vat()")
 	gives(t, conn, "INSERT INTO t DEFAULT VALUES RETURNING vat", "21")
 }
+
+func TestTheStatementsOfOneQueryShareItsTime(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	const stamp = "SELECT pg_sleep(0.001); INSERT INTO stamps VALUES (statement_timestamp()), (now());"
+	conn.Do("CREATE TABLE stamps (at timestamptz)")
+	conn.Do(stamp + stamp + "BEGIN;" + stamp + "COMMIT AND CHAIN;" + stamp + "COMMIT;" + stamp)
+	gives(t, conn, "SELECT count(DISTINCT at), max(at) < statement_timestamp() FROM stamps", "1|t")
+}

@@ -169,6 +169,9 @@ func (x *explainer) describeNode(s *step, node plan.Node) error {
 		s.inputs = s.inputs[:1:1]
 	case *plan.Lock:
 		s.title = "LockRows"
+		if node.List != nil {
+			s.slots = x.show(s.slots, node.List...)
+		}
 	case *plan.Insert:
 		describeInsert(s, node)
 	case *plan.Modify:

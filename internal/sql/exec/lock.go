@@ -21,7 +21,11 @@ type locker struct {
 	want     demand
 	batch    []lockedRow
 	drained  bool
-	computed int // bytes reserved for the values that the last recheck has computed
+	computed int  // bytes reserved for the values that the last recheck has computed
+	writes   bool // its rows go to an UPDATE or a DELETE
+
+	listed      []datum.Datum // the values of the node's List for the batch's one row
+	listedBytes int           // reserved for them
 }
 
 type lockedRow struct {
@@ -32,14 +36,34 @@ type lockedRow struct {
 }
 
 func (x *Execution) lock(node *plan.Lock, want demand) (_ *locker, err error) {
-	l := &locker{x: x, node: node, want: want}
+	l := &locker{x: x, node: node, want: want, listed: make([]datum.Datum, len(node.List))}
 	l.input, err = x.open(node.Input, want.expected())
 	return l, err
 }
 
 func (l *locker) next() ([]datum.Datum, error) {
 	row, err := l.nextLocked()
-	return row.values, err
+	if l.node.List == nil || row.values == nil || err != nil {
+		return row.values, err
+	}
+	if row.chosen != nil {
+		err = l.computeList(row.values)
+	}
+	return l.listed, err
+}
+
+func (l *locker) computeList(row []datum.Datum) error {
+	return l.x.Env.EvalRow(l.listed, l.node.List, row, &l.listedBytes)
+}
+
+// isRewritten reports whether the statement, or a routine, has written any of the locked rows that make up a row.
+func (l *locker) isRewritten(row lockedRow) bool {
+	for i, ref := range row.others {
+		if l.x.Statement.IsRewritten(l.node.Targets[i].Table, ref) {
+			return true
+		}
+	}
+	return l.x.Statement.IsRewritten(l.node.Targets[len(row.others)].Table, row.target.Ref)
 }
 
 func (l *locker) nextLocked() (lockedRow, error) {
@@ -52,6 +76,9 @@ func (l *locker) nextLocked() (lockedRow, error) {
 		}
 		row := l.batch[0]
 		l.batch = l.batch[1:]
+		if !l.writes && l.isRewritten(row) {
+			continue
+		}
 		if ok, err := l.recheck(row); ok || err != nil {
 			return row, err
 		}
@@ -61,7 +88,7 @@ func (l *locker) nextLocked() (lockedRow, error) {
 
 func (l *locker) fill() error {
 	most := lockBatchRows
-	if l.node.Ordered || l.x.lockable(l.want.expected(), 0) == 1 {
+	if l.node.OneByOne || l.x.lockable(l.want.expected(), 0) == 1 {
 		most = 1
 	}
 	for bytes := 0; len(l.batch) < most && bytes < allowance; {
@@ -74,6 +101,11 @@ func (l *locker) fill() error {
 			break
 		}
 		l.batch, bytes = append(l.batch, lockedRow{values: cloneRow(row[:l.node.Width])}), bytes+sizeOf(row)
+	}
+	if l.node.List != nil && len(l.batch) > 0 {
+		if err := l.computeList(l.batch[0].values); err != nil {
+			return err
+		}
 	}
 	for i := 0; i < len(l.node.Targets) && len(l.batch) > 0; i++ {
 		if err := l.lockTarget(&l.node.Targets[i]); err != nil {
@@ -92,7 +124,8 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		}
 		return key
 	}
-	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Mode: target.Mode, Wait: target.Wait, SkipsWritten: true}}}
+	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary}}
+	s.request.Lock = &table.Locking{Mode: target.Mode, Wait: target.Wait, SkipsWritten: true, OnlyLocks: !l.writes}
 	s.request.Lock.ReadsAll = readsAll(target.Table, func(column int) bool { return target.Slots[column] >= 0 })
 	waiting := map[string][]*lockedRow{}
 	for i := range l.batch {
@@ -194,6 +227,7 @@ func (l *locker) passes(row lockedRow, rechecks []plan.Recheck) (bool, error) {
 
 func (x *Execution) modifyJoined(node *plan.ModifyJoined) (operator, error) {
 	l, err := x.lock(node.Input, everything)
+	l.writes = true
 	target := &node.Input.Targets[0]
 	updated := make([]datum.Datum, len(target.Slots))
 	return operatorFunc(func() ([]datum.Datum, error) {

@@ -30,6 +30,7 @@ type scanner struct {
 	tally *tally
 
 	sequential bool // as EXPLAIN has it
+	onlyLocks  bool // see table.Locking
 }
 
 func (s *scanner) close() { s.rows.Close() }
@@ -161,6 +162,7 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Keeps(&x.Env, row) }), s.start(node, nil)
 	}
 	if node.Locks {
+		s.onlyLocks = true
 		return &lockingScan{scanner: s, want: want}, s.start(node, nil)
 	}
 	if want.top > 0 && node.SortedBy != nil {
@@ -177,18 +179,21 @@ type lockingScan struct {
 	scanner *scanner
 	want    demand
 	taken   int64
-	last    *table.Row
 }
 
-func (l *lockingScan) next() (_ []datum.Datum, err error) {
+func (l *lockingScan) next() ([]datum.Datum, error) {
 	s := l.scanner
 	s.rows.LockAtMost(s.x.lockable(l.want, l.taken))
 	l.taken++
-	l.last, err = s.nextRow()
-	if l.last == nil || err != nil {
-		return nil, err
+	for {
+		row, err := s.nextRow()
+		if row == nil || err != nil {
+			return nil, err
+		}
+		if !s.x.Statement.IsRewritten(s.request.Table, row.Ref) {
+			return row.Values, nil
+		}
 	}
-	return l.last.Values, nil
 }
 
 // topOf returns what lets the shards keep back the rows that a sort would drop, or nil.
@@ -227,7 +232,7 @@ func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking,
 		where, residual = nil, expr.NewAnd(where, residual)
 	}
 	recheck, err := where.Fold(&x.Env)
-	locking := &table.Locking{Mode: node.Mode, Wait: node.Wait, Recheck: recheck, SkipsWritten: true}
+	locking := &table.Locking{Mode: node.Mode, Wait: node.Wait, Recheck: recheck, SkipsWritten: true, OnlyLocks: s.onlyLocks}
 	locking.ReadsAll = !x.onlyWrites(node) && readsAll(node.Table, func(column int) bool { return slices.Contains(node.Columns, column) })
 	if residual != nil {
 		locking.Residual = func(row []datum.Datum) (bool, error) { return residual.Keeps(&x.Env, row) }

@@ -42,9 +42,6 @@ type projector struct {
 }
 
 func (x *Execution) project(node *plan.Project, want demand) (operator, error) {
-	if node.MayRewrite {
-		return x.projectLocked(node, want)
-	}
 	input, err := x.open(node.Input, want)
 	input = x.lookAhead(input, want, x.subqueryProbes(node.Exprs...)...)
 	return &projector{x: x, exprs: node.Exprs, input: input, out: make([]datum.Datum, len(node.Exprs))}, err

@@ -89,6 +89,9 @@ func (b *Builder) subLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope 
 	switch kind := n.SubLinkType; {
 	case kind == pg.SubLinkType_EXISTS_SUBLINK:
 		sub.Kind, sub.Result = Exists, Result{Node: existence(result.Node)}
+		if calls := lockedCalls(result); calls != nil {
+			sub.Result = Result{Node: result.Node, IDs: calls}
+		}
 		if b.keys != nil {
 			b.keys.noteStripped(result.Node, sub.Node)
 		}
@@ -119,6 +122,29 @@ func (b *Builder) subLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope 
 // ResultOf implements bind.Queries.
 func (b *Builder) ResultOf(subquery *expr.Expr) int {
 	return b.Subqueries[subquery.Index].IDs[subquery.Value.Int()]
+}
+
+// lockedCalls returns the columns of a query with FOR UPDATE that may reach a routine. EXISTS must compute
+// those as PostgreSQL does, since the lock skips a row that they write.
+func lockedCalls(query Result) (ids []int) {
+	if query.targets == nil {
+		return nil
+	}
+	if _, locks := query.targets.Input.(*Lock); locks {
+		for i, id := range query.IDs {
+			if MayReachRoutine(query.targets.Exprs[i]) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// MayReachRoutine reports whether e calls a routine, or has a subquery, which might.
+func MayReachRoutine(e *expr.Expr) bool {
+	return e.Contains(func(part *expr.Expr) bool {
+		return part.Op == expr.Subquery || part.Op == expr.Call && part.Func.Routine != 0
+	})
 }
 
 // existence strips from a query what has no bearing on whether it has rows.

@@ -54,7 +54,7 @@ func (p *planner) build(node logical.Node, n need) relation {
 	case *logical.With:
 		return p.with(node, n)
 	case *logical.Lock:
-		return p.filtered(n, p.choosesRows, func(n need) relation { return p.lock(node, n) })
+		return p.filtered(n, p.choosesRows, func(n need) relation { return p.lock(node, n, false) })
 	case *logical.CTEScan:
 		if cte := node.CTE; cte.Inline {
 			return p.project(&logical.Project{Input: cte.Node, Exprs: p.columns(cte.IDs), IDs: node.IDs}, n)
@@ -132,7 +132,10 @@ func (p *planner) function(node *logical.Function) relation {
 
 func (p *planner) project(node *logical.Project, n need) relation {
 	definitions := substitutionOf(node.IDs, node.Exprs)
-	takes := func(e *expr.Expr) bool { return p.isMovable(e) && definitions.allows(e) }
+	lock := p.lockAboveList(node)
+	takes := func(e *expr.Expr) bool {
+		return p.isMovable(e) && definitions.allows(e) && (lock == nil || p.choosesRows(e))
+	}
 	return p.filtered(n, takes, func(n need) relation {
 		var ids []int
 		var exprs []*expr.Expr
@@ -146,22 +149,12 @@ func (p *planner) project(node *logical.Project, n need) relation {
 		if ordered {
 			below.order, below.limit = definitions.applyToOrder(n.order), n.limit
 		}
+		if lock != nil {
+			return p.lockListed(lock, below, ids, exprs)
+		}
 		r := p.build(node.Input, below)
 		r.sorted = r.sorted && ordered
-		r = p.compute(r, ids, exprs)
-		if _, locks := node.Input.(*logical.Lock); locks && slices.ContainsFunc(exprs, p.mayWrite) {
-			if project, ok := r.node.(*Project); ok {
-				project.MayRewrite = true
-			}
-		}
-		return r
-	})
-}
-
-// mayWrite reports whether an expression may call a volatile routine.
-func (p *planner) mayWrite(e *expr.Expr) bool {
-	return p.hasEffects(e) && e.Contains(func(part *expr.Expr) bool {
-		return part.Op == expr.Subquery || part.Op == expr.Call && part.Func.Routine != 0
+		return p.compute(r, ids, exprs)
 	})
 }
 

@@ -115,8 +115,6 @@ type Project struct {
 	Estimate
 	Input Node
 	Exprs []*expr.Expr
-	// MayRewrite says that it is the select list of a FOR UPDATE, and calls a routine that may write the locked row.
-	MayRewrite bool
 }
 
 // Join yields each row of Outer followed by each inner row that matches it. It keeps the order
@@ -253,7 +251,12 @@ type Lock struct {
 	Width    int
 	Targets  []LockTarget
 	Rechecks []Recheck
-	Ordered  bool // the rows must be locked in the order in which they come
+	// OneByOne has each row locked and passed on before the next is taken from Input. That keeps
+	// the order of a sort, and lets a routine beneath the lock see what was done with the earlier rows.
+	OneByOne bool
+	// List, if it is set, makes the rows that the Lock yields. As in PostgreSQL, it is computed before
+	// a row is locked, and again if the row has changed.
+	List []*expr.Expr
 }
 
 // A LockTarget is a table whose rows a Lock locks.

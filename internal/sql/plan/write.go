@@ -14,7 +14,7 @@ import (
 // lockableScan returns the table of a node whose rows the scan itself can lock, and its conditions.
 func (p *planner) lockableScan(node logical.Node) (*logical.Scan, []*expr.Expr) {
 	scan, where := tableOf(node)
-	if slices.ContainsFunc(where, p.isSemiJoin) {
+	if slices.ContainsFunc(where, p.isSemiJoin) || p.callsAsItReads(node) {
 		return nil, nil
 	}
 	return scan, where
@@ -24,8 +24,35 @@ func (p *planner) lockableScan(node logical.Node) (*logical.Scan, []*expr.Expr) 
 // in PostgreSQL. Then the rows that it rejects are not locked, and it is checked again on a row that has changed.
 func (p *planner) choosesRows(e *expr.Expr) bool { return p.isMovable(e) && !runsSubqueryPerRow(e) }
 
-// lock plans FOR UPDATE. A scan locks the rows as it reads them, if it yields just the rows that are wanted, in their order.
-func (p *planner) lock(node *logical.Lock, n need) relation {
+// lockAboveList returns the FOR UPDATE of a select list that may reach a routine, or nil. A routine can tell when it is
+// called, so the list must be computed where PostgreSQL computes it: beneath the lock.
+func (p *planner) lockAboveList(node *logical.Project) *logical.Lock {
+	lock, _ := node.Input.(*logical.Lock)
+	if len(p.plan.Routines) == 0 || !slices.ContainsFunc(node.Exprs, logical.MayReachRoutine) {
+		return nil
+	}
+	return lock
+}
+
+// lockListed plans FOR UPDATE with its select list beneath it.
+func (p *planner) lockListed(node *logical.Lock, n need, ids []int, list []*expr.Expr) relation {
+	r := p.lock(node, n, true)
+	lock := r.node.(*Lock)
+	r = p.compute(r, ids, list)
+	if project, computes := r.node.(*Project); computes {
+		lock.List, lock.OneByOne = project.Exprs, true
+	}
+	return r.with(lock)
+}
+
+// callsAsItReads reports whether taking a row from a tree may call a routine that writes, or that sees the latest writes.
+func (p *planner) callsAsItReads(node logical.Node) bool {
+	return len(p.plan.Routines) > 0 && logical.IsUnsteady(node, p.subqueries)
+}
+
+// lock plans FOR UPDATE. Unless a list is to come between them, a scan locks the rows as it reads them, if it
+// yields just the rows that are wanted, in their order.
+func (p *planner) lock(node *logical.Lock, n need, hasList bool) relation {
 	input, order := node.Input, []expr.SortKey(nil)
 	if sort, ok := input.(*logical.Sort); ok {
 		input, order = sort.Input, sort.Keys
@@ -37,7 +64,7 @@ func (p *planner) lock(node *logical.Lock, n need) relation {
 		}
 		input = &logical.Filter{Input: input, Condition: expr.NewAnd(where...)}
 	}
-	if scan, where := p.lockableScan(input); scan != nil {
+	if scan, where := p.lockableScan(input); scan != nil && !hasList {
 		r, path, kept := p.scanPath(scan, need{columns: n.columns, where: where, order: order, limit: n.limit}, true)
 		if r.sorted && len(kept) == 0 {
 			path.scan.Locks, path.scan.Mode, path.scan.Wait, r.sorted = true, node.Targets[0].Mode, node.Targets[0].Wait, false
@@ -70,7 +97,7 @@ func (p *planner) lockJoined(input logical.Node, order []expr.SortKey, targets [
 		}
 	}
 	r := p.narrow(p.sorted(input, order, below), below.columns)
-	lock := &Lock{Input: r.node, Width: r.width, Ordered: len(order) > 0}
+	lock := &Lock{Input: r.node, Width: r.width, OneByOne: len(order) > 0 || p.callsAsItReads(input)}
 	for _, target := range targets {
 		slots := slices.Repeat([]int{-1}, len(target.Scan.IDs))
 		for column, id := range target.Scan.IDs {

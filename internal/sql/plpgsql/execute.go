@@ -20,6 +20,7 @@ func (f *frame) runSQL(s *statement, visit Visitor) (Outcome, error) {
 }
 
 func (f *frame) runPrefixed(s *statement, prefix string, visit Visitor) (outcome Outcome, _ error) {
+	role := f.roleOf(s)
 	if s.Dynquery == nil {
 		q, visible := s.Query, len(f.variables)
 		if q == nil {
@@ -29,7 +30,7 @@ func (f *frame) runPrefixed(s *statement, prefix string, visit Visitor) (outcome
 			}
 			q, visible = cursor.declared.cursor, slices.IndexFunc(f.variables, func(v variable) bool { return v.slot == cursor.slot })
 		}
-		return f.queryOver(f.variables[:visible], &Query{Text: prefix + q.Text, Footprint: q.Footprint, names: q.names}, visit)
+		return f.queryOver(f.variables[:visible], &Query{Text: prefix + q.Text, Footprint: q.Footprint, Role: role, names: q.names}, visit)
 	}
 	text, err := f.required(s.Dynquery, datum.Text, "query string argument of EXECUTE")
 	if err != nil {
@@ -45,7 +46,7 @@ func (f *frame) runPrefixed(s *statement, prefix string, visit Visitor) (outcome
 	}
 	parts, err := syntax.Split(nil, prefix+text.Text())
 	for i := 0; i < len(parts) && err == nil; i++ {
-		q := &Query{Text: parts[i].Text, Footprint: int(parts[i].Footprint())}
+		q := &Query{Text: parts[i].Text, Footprint: int(parts[i].Footprint()), Role: role}
 		outcome, err = f.host.Run(q, &args.Variables, args.values, func(columns []expr.Field, row []datum.Datum) (bool, error) {
 			if i < len(parts)-1 {
 				return true, nil
@@ -54,6 +55,17 @@ func (f *frame) runPrefixed(s *statement, prefix string, visit Visitor) (outcome
 		})
 	}
 	return outcome, err
+}
+
+// roleOf says how the host is to run a statement's SQL. A loop over a cursor never fetches ahead, since its body may use the cursor.
+func (f *frame) roleOf(s *statement) Role {
+	switch {
+	case s.kind == "call" && f.IsNonAtomic && f.guards == 0:
+		return NonAtomicCall
+	case (s.kind == "fors" || s.kind == "dynfors") && !f.IsNonAtomic:
+		return FetchesAhead
+	}
+	return Plain
 }
 
 // execute runs a statement whose one row, if it returns any, goes INTO some variables.

@@ -43,6 +43,7 @@ type Program struct {
 type Query struct {
 	Text      string
 	Footprint int
+	Role      Role
 	names     []string // its identifiers and parameters, in order: only these can be variables
 	lone      string   // set if it selects just a name
 	isRow     bool     // it selects the fields of a row constructor

@@ -33,6 +33,16 @@ type Host interface {
 	NewCursorName() string
 }
 
+// A Role says what a Query is to the routine that runs it.
+type Role uint8
+
+// The roles.
+const (
+	Plain         Role = iota
+	FetchesAhead       // a loop's query, whose rows are computed in batches
+	NonAtomicCall      // a CALL or a DO that inherits Call.IsNonAtomic
+)
+
 // A Visitor takes a row, which is valid only during the call.
 type Visitor func(columns []expr.Field, row []datum.Datum) (more bool, _ error)
 
@@ -81,6 +91,8 @@ type Call struct {
 	Result    Type
 	IsSet     bool
 	Collation string // of its arguments, and of the variables that have no other
+	// IsNonAtomic says that PostgreSQL would let the routine commit, and so has its loops fetch one row at a time.
+	IsNonAtomic bool
 	// Emit takes the result, or each row of a set. A row that is NULL as a whole is nil.
 	Emit func(row []datum.Datum) error
 }

@@ -24,6 +24,7 @@ type frame struct {
 	outputs   []variable
 	found     variable
 	rowCount  int64
+	guards    int         // how many of the running blocks have handlers
 	handled   placedError // by the innermost handler that is running
 	failed    *statement  // the one that an error has come from
 }
@@ -126,7 +127,9 @@ func (f *frame) block(s *statement) (to jump, err error) {
 	if len(s.branches) == 0 {
 		to, err = f.runAll(s.body)
 	} else {
+		f.guards++
 		to, err = f.guarded(s)
+		f.guards--
 	}
 	if to != nil && to.IsExit && to.Label != "" && to.Label == s.Label {
 		to = nil
