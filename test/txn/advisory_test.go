@@ -219,3 +219,39 @@ func TestAClientsLockIsNotTakenForAWaitForAJob(t *testing.T) {
 	migrator.Do("SET ledgerline.detach = on; ALTER TABLE t ADD b float DEFAULT random()")
 	writer.Fails(pgerr.LockNotAvailable, "SET lock_timeout = '3s'; SELECT pg_advisory_xact_lock(1)")
 }
+
+func TestEachDatabaseHasItsOwnAdvisoryLocksThroughoutAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c.Node(1).Connect().Do("CREATE DATABASE shop")
+	expect := func(conn *testcluster.Conn, sql, want string) {
+		t.Helper()
+		if got := conn.Text(sql); got != want {
+			t.Fatalf("%s gives %s, and not %s", sql, got, want)
+		}
+	}
+	upgrade := func(node int) {
+		c.Node(node).Upgrade()
+		c.Node(node).Restart()
+	}
+	upgrade(1)
+	holder, old := c.Node(1).ConnectAs("ledgerline", "shop"), c.Node(2).ConnectAs("ledgerline", "shop")
+	holder.Do("SELECT pg_advisory_lock(1)")
+	old.Do("SELECT pg_advisory_lock(2)")
+	expect(old, "SELECT pg_try_advisory_lock(1)", "f")
+	expect(holder, "SELECT pg_try_advisory_lock(2)", "f")
+	old.Do("SELECT pg_advisory_unlock(2)")
+	upgrade(2)
+	upgrade(3)
+	c.AwaitNewest()
+
+	rival, stranger := c.Node(2).ConnectAs("ledgerline", "shop"), c.Node(3).Connect()
+	expect(rival, "SELECT pg_try_advisory_lock(1)", "f")
+	expect(holder, "SELECT pg_try_advisory_lock(1)", "t")
+	expect(holder, "SELECT pg_advisory_unlock(1) AND pg_advisory_unlock(1)", "t")
+	expect(rival, "SELECT pg_try_advisory_lock(1)", "t")
+	expect(holder, "SELECT pg_try_advisory_lock(1)", "f")
+	expect(stranger, "SELECT pg_try_advisory_lock(1)", "t")
+	expect(stranger, `SELECT string_agg(datname, ' ' ORDER BY datname)
+		FROM pg_locks JOIN pg_database d ON d.oid = database WHERE locktype = 'advisory' AND granted`, "ledgerline shop")
+}

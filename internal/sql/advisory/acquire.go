@@ -66,14 +66,15 @@ func (l *lease) try(ctx context.Context, r record) (granted bool, err error) {
 		} else if q[position].claim == r.claim {
 			return true, nil // by a write whose reply was lost
 		}
-		// No revision shows a deletion. The only one that can add blockers is that of the next record: an
+		q[position].claim, q[position].changed = r.claim, math.MaxInt64
+		blockers, shields := q.judge(position)
+		// No revision shows a deletion. The only one that can add blockers is that of an
 		// exclusive request, which keeps those behind it from being granted before an upgrade.
 		kept = nil
-		if position+1 < len(q) {
-			kept = append(kept, clientv3.Compare(clientv3.Version(q[position+1].key), ">", 0))
+		for _, shield := range shields {
+			kept = append(kept, clientv3.Compare(clientv3.Version(shield.key), ">", 0))
 		}
-		q[position].claim, q[position].changed = r.claim, math.MaxInt64
-		if blockers := q.blockers(position); len(blockers) > 0 {
+		if len(blockers) > 0 {
 			if cleared, err := l.clear(ctx, blockers); !cleared {
 				return false, err
 			}

@@ -5,6 +5,9 @@
 // their creation, which makes them a queue, and queue.go says which of them are granted. Taking a
 // lock again, or in a weaker mode, only changes counts in the session's memory (session.go).
 //
+// The records of all databases share one queue, in which each waits only for those of its own database. A record from
+// before wire.V7 names none, and counts in all. So a lock that was taken during an upgrade keeps its rivals out afterwards.
+//
 // Every record belongs to a lease of its session's node (lease.go). A node has such a lease only
 // while its sessions use advisory locks.
 //
@@ -27,9 +30,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/schema/catalog"
 )
 
 // These bound the locks that are held or waited for. One session cannot use up its node's.
@@ -38,10 +43,11 @@ const (
 	maxNodeLocks    = 4096
 )
 
-// A Key names a lock. As in PostgreSQL, one bigint and two integers are different locks.
+// A Key names a lock. As in PostgreSQL, one bigint and two integers are different locks, and each database has its own.
 type Key struct {
-	Value int64
-	Pair  bool // Value has the first integer in its upper half, and the second in its lower
+	Database catalog.TableID // 0 for a lock that holds in every database
+	Value    int64
+	Pair     bool // Value has the first integer in its upper half, and the second in its lower
 
 	job bool // it says that its holder waits for a job, and no client can ask for it: see jobKey
 }
@@ -68,10 +74,11 @@ type Service struct {
 	// RowWaits lists the cluster's waits for row locks. It must be set before a session has MayHoldRows.
 	RowWaits func(context.Context) []Wait
 
-	plane *control.Plane
-	kv    clientv3.KV // the plane's, unless a test puts faults in between
-	clock *clock.Clock
-	slots *quota.Quota // counts this node's records
+	plane   *control.Plane
+	kv      clientv3.KV         // the plane's, unless a test puts faults in between
+	version func() wire.Version // likewise
+	clock   *clock.Clock
+	slots   *quota.Quota // counts this node's records
 
 	open    context.Context // ends with Close
 	stop    context.CancelFunc
@@ -86,7 +93,7 @@ type Service struct {
 
 // New returns a Service, which must be closed after all its sessions.
 func New(plane *control.Plane, clock *clock.Clock) *Service {
-	s := &Service{plane: plane, kv: plane.KV, clock: clock, slots: quota.New(maxNodeLocks), surveying: make(chan struct{}, 1)}
+	s := &Service{plane: plane, kv: plane.KV, version: plane.Version, clock: clock, slots: quota.New(maxNodeLocks), surveying: make(chan struct{}, 1)}
 	s.open, s.stop = context.WithCancel(context.Background())
 	return s
 }

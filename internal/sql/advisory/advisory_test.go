@@ -12,9 +12,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/activity"
 )
 
@@ -109,8 +111,13 @@ func (c *cluster) expectNoRecords() {
 	}
 }
 
+// The sessions are of two databases, and their nodes disagree at random whether the cluster has been upgraded.
 func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
 	c := newCluster(t, time.Hour)
+	for _, node := range c.nodes {
+		node.version = func() wire.Version { return wire.V6 + wire.Version(min(rand.N(4), 1)) }
+	}
+	keyOf := func(s *Session) Key { return Key{Database: 1 + catalog.TableID(s.pid/5)} }
 	var mu sync.Mutex
 	held := map[*Session]Mode{}
 	note := func(s *Session, mode Mode) {
@@ -118,13 +125,13 @@ func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
 		defer mu.Unlock()
 		held[s] = mode
 		for other, theirs := range held {
-			if other != s && min(mode, theirs) > 0 && max(mode, theirs) == Exclusive {
+			if other != s && keyOf(other) == keyOf(s) && min(mode, theirs) > 0 && max(mode, theirs) == Exclusive {
 				t.Errorf("session %d has the lock as %v, and session %d as %v", s.pid, mode, other.pid, theirs)
 			}
 		}
 	}
 	var running sync.WaitGroup
-	for i := range 5 {
+	for i := range 8 {
 		s, _ := c.session(i % 2)
 		running.Go(func() {
 			var has [Exclusive + 1]Mode
@@ -133,8 +140,8 @@ func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
 				if has[mode] != 0 {
 					has[mode] = 0
 					note(s, max(has[Shared], has[Exclusive]))
-					s.Unlock(Key{}, mode)
-				} else if granted, _ := s.Lock(t.Context(), Request{Mode: mode, Try: rand.N(2) == 0, Timeout: 20 * time.Millisecond}); granted {
+					s.Unlock(keyOf(s), mode)
+				} else if granted, _ := s.Lock(t.Context(), Request{Key: keyOf(s), Mode: mode, Try: rand.N(2) == 0, Timeout: 20 * time.Millisecond}); granted {
 					has[mode] = mode
 					note(s, max(has[Shared], has[Exclusive]))
 				}
@@ -163,6 +170,18 @@ func TestATryToUpgradeNoticesAWaiterThatLeaves(t *testing.T) {
 	}))
 	if granted, err := upgrader.Lock(t.Context(), Request{Key: Key{Value: 1}, Mode: Exclusive, Try: true}); granted || err != nil {
 		t.Errorf("got %t and %v, while another session shares the lock", granted, err)
+	}
+}
+
+func TestAnUpgradeWaitsForASharerBehindAnotherDatabasesRequest(t *testing.T) {
+	q := queue{
+		{claim: upgradeClaim, created: 1, changed: 9},
+		{claim: exclusiveClaim, created: 2, lock: Key{Database: 1}},
+		{claim: sharedClaim, created: 3, lock: Key{Database: 1}},
+		{claim: sharedClaim, created: 4, lock: Key{Database: 2}},
+	}
+	if got := q.blockers(0); len(got) != 1 || got[0] != q[3] {
+		t.Errorf("the upgrade waits for %v", got)
 	}
 }
 

@@ -15,15 +15,17 @@ import (
 )
 
 // A record's key names its lock, its lease, its session and a serial number that the lease gives
-// out once. Its value is a claim.
+// out once. Since wire.V7 it ends with its database, unless it is a job's. Its value is a claim.
 const (
 	lockPrefix  = "advisory/locks/"
 	queueFormat = lockPrefix + "%016x/%t/"
 	// jobQueueFormat spells true in another way. So its queue is apart from a client's, yet older nodes read it as a pair.
 	jobQueueFormat = lockPrefix + "%016x/1/"
 	recordFormat   = "%016x/%d/%016x"
+	databaseMark   = "@"
 )
 
+// prefix is that of the lock's queue, whatever its database.
 func (k Key) prefix() string {
 	if k.job {
 		return fmt.Sprintf(jobQueueFormat, uint64(k.Value))
@@ -59,6 +61,14 @@ type record struct {
 	created, changed int64 // revisions of etcd
 }
 
+// meets reports whether two records of a queue may be of one database.
+func (r record) meets(other record) bool { return r.covers(other) || other.covers(r) }
+
+// covers reports whether r counts in every database that another record does.
+func (r record) covers(other record) bool {
+	return r.lock.Database == 0 || r.lock.Database == other.lock.Database
+}
+
 // A queue is the records of one lock, the oldest first.
 type queue []record
 
@@ -68,7 +78,12 @@ func parse(kvs []*mvccpb.KeyValue) ([]record, error) {
 	for i, kv := range kvs {
 		r := record{key: string(kv.Key), claim: claim(kv.Value), created: kv.CreateRevision, changed: kv.ModRevision}
 		var value, serial uint64
-		if _, err := fmt.Sscanf(r.key, queueFormat+recordFormat, &value, &r.lock.Pair, &r.lease, &r.pid, &serial); err != nil {
+		name, database, hasDatabase := strings.Cut(r.key, databaseMark)
+		_, err := fmt.Sscanf(name, queueFormat+recordFormat, &value, &r.lock.Pair, &r.lease, &r.pid, &serial)
+		if hasDatabase && err == nil {
+			_, err = fmt.Sscan(database, &r.lock.Database)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("decoding %s: %w", r.key, err)
 		}
 		r.lock.Value, r.lock.job = int64(value), strings.HasPrefix(r.key, fmt.Sprintf(jobQueueFormat, value))
@@ -89,24 +104,37 @@ func (q queue) find(key string) int {
 // does not wait for those who wait for it. But it must also wait for the later records that may
 // have been granted while it was shared: those that came before the upgrade, and are not behind an
 // exclusive one.
-func (q queue) blockers(position int) (blockers []record) {
+func (q queue) blockers(position int) []record {
+	blockers, _ := q.judge(position)
+	return blockers
+}
+
+// judge returns the blockers of a record and, for an upgrade, the exclusive records that keep later ones from being among them.
+func (q queue) judge(position int) (blockers, shields []record) {
 	r := q[position]
 	for _, earlier := range q[:position] {
-		if r.claim != sharedClaim || earlier.claim != sharedClaim {
+		if r.meets(earlier) && (r.claim != sharedClaim || earlier.claim != sharedClaim) {
 			blockers = append(blockers, earlier)
 		}
 	}
 	for _, later := range q[position+1:] {
-		if r.claim != upgradeClaim || later.claim == exclusiveClaim || later.created > r.changed {
-			break
+		switch {
+		case r.claim != upgradeClaim || later.created > r.changed:
+			return blockers, shields
+		case !r.meets(later):
+		case later.claim == exclusiveClaim:
+			if !slices.ContainsFunc(shields, func(shield record) bool { return shield.covers(later) }) {
+				shields = append(shields, later)
+			}
+		case !slices.ContainsFunc(shields, later.meets):
+			blockers = append(blockers, later)
 		}
-		blockers = append(blockers, later)
 	}
-	return blockers
+	return blockers, shields
 }
 
 // readAll returns every lock's queue, and apart from them the records that have no lease. It revokes the leases that have ended.
-func (s *Service) readAll(ctx context.Context) (queues map[Key]queue, void []record, err error) {
+func (s *Service) readAll(ctx context.Context) (queues map[string]queue, void []record, err error) {
 	reply, err := s.kv.Txn(ctx).Then(clientv3.OpGet(leasePrefix, clientv3.WithPrefix()), clientv3.OpGet(lockPrefix, clientv3.WithPrefix())).Commit()
 	if err != nil {
 		return nil, nil, err
@@ -117,10 +145,10 @@ func (s *Service) readAll(ctx context.Context) (queues map[Key]queue, void []rec
 		leased[string(kv.Key)] = !revoked
 	}
 	records, err := parse(reply.Responses[1].GetResponseRange().Kvs)
-	queues = map[Key]queue{}
+	queues = map[string]queue{}
 	for _, r := range records {
 		if leased[leaseKey(r.lease)] {
-			queues[r.lock] = append(queues[r.lock], r)
+			queues[r.lock.prefix()] = append(queues[r.lock.prefix()], r)
 		} else {
 			void = append(void, r)
 		}

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/sql/activity"
 )
 
@@ -44,6 +45,7 @@ type Session struct {
 // A hold is what a session has of one lock.
 type hold struct {
 	record
+	asked       Key                  // the record's lock lacks the database if it is from before wire.V7
 	counts      [Exclusive + 1]int64 // by mode: how often the session must unlock it
 	transaction [Exclusive + 1]bool  // by mode
 }
@@ -99,8 +101,14 @@ func (s *Session) open(ctx context.Context, key Key) (_ *hold, err error) {
 		s.holds = map[Key]*hold{}
 	}
 	name := key.prefix() + fmt.Sprintf(recordFormat, s.lease.id, s.pid, s.lease.serials.Add(1))
-	s.holds[key] = &hold{record: record{key: name, lock: key, lease: s.lease.id, pid: s.pid}}
-	return s.holds[key], nil
+	h := &hold{record: record{key: name, lock: key, lease: s.lease.id, pid: s.pid}, asked: key}
+	if key.Database != 0 && s.service.version() >= wire.V7 {
+		h.key += fmt.Sprintf("%s%d", databaseMark, key.Database)
+	} else {
+		h.lock.Database = 0
+	}
+	s.holds[key] = h
+	return h, nil
 }
 
 // acquire asks for a stronger mode than the session has, and notes what it leaves in etcd.
@@ -144,7 +152,7 @@ func (s *Session) settle(h *hold) (err error) {
 		_, err = s.lease.write(h.record)
 	}
 	if needed == "" {
-		delete(s.holds, h.lock)
+		delete(s.holds, h.asked)
 		s.service.slots.Release(1)
 	}
 	if len(s.holds) == 0 {

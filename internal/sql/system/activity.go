@@ -189,7 +189,7 @@ func (c Cluster) locksView() *plan.Source {
 				}
 			}
 			for _, entry := range c.advisoryLocks(env) {
-				rows = append(rows, advisoryLockRow(entry))
+				rows = append(rows, advisoryLockRow(env, entry))
 			}
 			entries, _ := c.tableLocks(env)
 			for _, entry := range entries {

@@ -1,10 +1,12 @@
 package system
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/advisory"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -38,11 +40,20 @@ func advisoryFunctions() []*expr.Func {
 	return functions
 }
 
-func advisoryKey(args expr.Args) advisory.Key {
-	if args.Len() == 1 {
-		return advisory.Key{Value: args.At(0).Int()}
+func advisoryKey(env *expr.Env, args expr.Args) advisory.Key {
+	key := advisory.Key{Database: advisoryDatabase(env), Value: args.At(0).Int()}
+	if args.Len() == 2 {
+		key.Value, key.Pair = key.Value<<32|int64(uint32(args.At(1).Int())), true
 	}
-	return advisory.Key{Value: args.At(0).Int()<<32 | int64(uint32(args.At(1).Int())), Pair: true}
+	return key
+}
+
+// advisoryDatabase returns the ID of the session's database, or 0 if the node knows of none with its name.
+func advisoryDatabase(env *expr.Env) catalog.TableID {
+	if database := schemaOf(env).Database(sessionOf(env).Path().Database); database != nil {
+		return database.ID
+	}
+	return 0
 }
 
 func advisoryLock(name string, kind advisory.Request, key []datum.Kind) *expr.Func {
@@ -52,7 +63,7 @@ func advisoryLock(name string, kind advisory.Request, key []datum.Kind) *expr.Fu
 	}
 	return volatileFunction(name, result, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		session, request := sessionOf(env), kind
-		request.Key, request.Timeout = advisoryKey(args), session.LockTimeout()
+		request.Key, request.Timeout = advisoryKey(env, args), session.LockTimeout()
 		granted, err := session.AdvisoryLocks().Lock(env.Context, request)
 		if kind.Try {
 			return datum.NewBool(granted), err
@@ -63,7 +74,7 @@ func advisoryLock(name string, kind advisory.Request, key []datum.Kind) *expr.Fu
 
 func advisoryUnlock(name string, mode advisory.Mode, key []datum.Kind) *expr.Func {
 	return volatileFunction(name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-		held, err := sessionOf(env).AdvisoryLocks().Unlock(advisoryKey(args), mode)
+		held, err := sessionOf(env).AdvisoryLocks().Unlock(advisoryKey(env, args), mode)
 		if !held && err == nil {
 			sessionOf(env).Warn(pgerr.New(pgerr.Warning, "you don't own a lock of type %s", mode))
 		}
@@ -71,14 +82,14 @@ func advisoryUnlock(name string, mode advisory.Mode, key []datum.Kind) *expr.Fun
 	}, key...)
 }
 
-// advisoryLockRow returns a row of pg_locks.
-func advisoryLockRow(entry advisory.Entry) row {
-	null, keys := datum.Null, 1
+// advisoryLockRow returns a row of pg_locks. A lock that holds in every database shows as one of the reader's.
+func advisoryLockRow(env *expr.Env, entry advisory.Entry) row {
+	null, keys, database := datum.Null, 1, cmp.Or(entry.Key.Database, advisoryDatabase(env))
 	if entry.Key.Pair {
 		keys = 2
 	}
 	return row{
-		text("advisory"), integer(1), null, null, null, null, null, integer(uint32(entry.Key.Value >> 32)), integer(uint32(entry.Key.Value)),
+		text("advisory"), integer(database), null, null, null, null, null, integer(uint32(entry.Key.Value >> 32)), integer(uint32(entry.Key.Value)),
 		integer(keys), null, pidDatum(entry.PID), text(entry.Mode.String()), datum.NewBool(len(entry.Blockers) == 0), datum.NewBool(false), null,
 		null, null, null, null,
 	}
