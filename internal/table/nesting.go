@@ -52,6 +52,8 @@ type Change struct {
 	IsPartial bool // see Statement.IsPartial
 
 	ActionStart int // how many writes came before the action: see Statement.HideWritesFrom
+
+	movesAtOnce bool // no other row is about to leave the new primary key, so a trigger may find the row there
 }
 
 // IsPartial reports whether a locked row has been written since the snapshot, with columns that are newer than the statement.
@@ -254,6 +256,9 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 		done, err = s.Delete(c.Table, row)
 	} else if err = s.checkReplacement(c, row); err == nil {
 		done, err = s.Update(c.Table, row, c.New, n)
+	}
+	if c.movesAtOnce && err == nil {
+		err = s.placeMovedRows()
 	}
 	if done && err == nil && fires {
 		err = s.Triggers().AfterRow(c)

@@ -208,10 +208,7 @@ func (t *turn) changeChildren(ctx context.Context) error {
 		row.Ref = child.row
 		err := cmp.Or(search.timeSlice.Step(ctx), t.fk.child.Primary.Read(row.Ref.entry.Key, row.Ref.entry.Value, row.Values))
 		if err == nil {
-			err = search.actOn(t.fk, child.removal, &row)
-		}
-		if err == nil && len(search.moved) > 0 && len(t.removals) == 1 {
-			err = search.finishUpdates(ctx)
+			err = search.actOn(t.fk, child.removal, &row, len(t.removals) == 1)
 		}
 		if err != nil {
 			return err

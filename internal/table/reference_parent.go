@@ -239,7 +239,7 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 		return err
 	}
 	defer c.reader.Rollback()
-	err = c.visitChildren(ctx, func(r *removal, row *Row) error { return c.actOn(c.fk, r, row) })
+	err = c.visitChildren(ctx, func(r *removal, row *Row) error { return c.actOn(c.fk, r, row, false) })
 	if err := c.conclude(ctx, t.buffer.Len() > c.start, err); err != nil {
 		return err
 	}
@@ -414,13 +414,13 @@ func (fk *foreignKey) leadingColumns(index *catalog.Index) (positions []int) {
 }
 
 // actOn applies CASCADE, SET NULL or SET DEFAULT to a locked row.
-func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
+func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row, movesAtOnce bool) (err error) {
 	if s.txn.isolation != txn.ReadCommitted && row.Ref.entry.Time > s.txn.snapshot {
 		return errConcurrentUpdate
 	}
 	action, child, env := fk.actionFor(*r), fk.child.Table, s.env()
 	change := fk.changeFor(r)
-	change.Old = row.Values
+	change.Old, change.movesAtOnce = row.Values, movesAtOnce
 	if change.Event == catalog.OnDelete {
 		_, err := s.Replace(change, row.Ref, 0)
 		return err

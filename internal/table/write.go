@@ -110,6 +110,10 @@ func (s *Statement) finishUpdates(ctx context.Context) error {
 	if err := s.lockChangedKeys(ctx); err != nil {
 		return err
 	}
+	return s.placeMovedRows()
+}
+
+func (s *Statement) placeMovedRows() error {
 	for _, m := range s.moved {
 		if m.row == nil {
 			continue // see PlaceMovedRow

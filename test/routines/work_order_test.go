@@ -181,7 +181,8 @@ func TestStatementsThatReachRoutinesWorkInPostgresOrder(t *testing.T) {
 				t.Fatalf("%s; %s is no valid SQL: %s", c.prelude, c.statement, want)
 			} else if got != want {
 				t.Errorf("%s;\n%s\n gives %s\n and not %s", c.prelude, c.statement, got, want)
-				if failures++; failures == 10 {
+				failures++
+				if failures == 10 {
 					t.FailNow()
 				}
 			}
