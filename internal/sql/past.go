@@ -8,9 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -161,7 +160,7 @@ func (c *pastCopy) open(ctx context.Context, name []string, at base.Timestamp) (
 
 // copyRows passes the values on as text, since the type of a column may be gone.
 func (c *pastCopy) copyRows(ctx context.Context) (rows int64, err error) {
-	all, ctx := errgroup.WithContext(ctx)
+	all, ctx := contain.WithContext(ctx)
 	batches := make(chan []byte)
 	for range pastWriters {
 		all.Go(func() error { return c.write(ctx, batches) })

@@ -3,11 +3,10 @@ package sql
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"runtime/debug"
 	"time"
 	"unicode/utf8"
 
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -178,8 +177,7 @@ func (s *Session) Fail(err error) error {
 // in one statement is no reason to stop a node that holds other clients' data.
 func (s *Session) finishCall(err *error) {
 	if failure := recover(); failure != nil {
-		slog.Error("statement panicked", "panic", failure, "stack", string(debug.Stack()))
-		*err = pgerr.New(pgerr.InternalError, "internal error: %v", failure)
+		*err = contain.Error(failure)
 		s.block.dropSavepoints() // the block's writes cannot be trusted
 	}
 	if *err != nil {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
@@ -332,11 +332,11 @@ func (b *txnBlock) releaseStages(installed bool) {
 }
 
 func (b *txnBlock) release(ctx context.Context, tables []catalog.TableID, installed bool) {
-	var releasing sync.WaitGroup
+	releasing := contain.NewGroup()
 	for _, id := range tables {
 		stage := b.stages[id]
 		delete(b.stages, id)
-		releasing.Go(func() { stage.Release(ctx, installed) })
+		releasing.Go(func() error { stage.Release(ctx, installed); return nil })
 	}
-	releasing.Wait()
+	_ = releasing.Wait() // a job that is not released finds out that its holder has gone
 }

@@ -8,9 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
@@ -102,7 +101,7 @@ func (e *Engine) DropTemporaries(ctx context.Context) {
 		case <-e.temporaries.ended:
 		case <-time.After(interval):
 		}
-		var drops errgroup.Group
+		drops := contain.NewGroup()
 		drops.SetLimit(16) // which share their schema versions
 		schema := e.Leases.Latest()
 		for _, t := range schema.Temporaries() {

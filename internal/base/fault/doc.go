@@ -215,6 +215,9 @@
 //   - replica.founding: A node is about to store its replica of a split's new shard.
 //   - member.promoted, member.removing-voter: etcd's leader has promoted a learner, or is about to remove a voter.
 //   - admission.give-way: A request waits for a late call to etcd.
+//   - pushdown.reduced, pushdown.update: A shard has run a statement's pushdown over a page, or is about to on a row.
+//   - feed.calling: A change feed is about to call one of the shards, on a goroutine for that call.
+//   - change.transition: A job's transition is about to be made, for the next version.
 //   - expr.yield: A long evaluation has run for another millisecond.
 //   - shard.collected: A replica has swept for a new GC safe point, which leaves no garbage in small indexes.
 //
@@ -232,13 +235,14 @@ const Variable = "LEDGERLINE_FAULTS"
 // An Action says what happens to a goroutine that reaches a point.
 type Action string
 
-// Every action but Hold applies once, and then gives way to Pass.
+// Every action but Hold and Panic applies once, and then gives way to Pass.
 const (
 	Pass     Action = "pass"      // it goes on, and so does every goroutine held there
 	Hold     Action = "hold"      // it waits for Pass
 	HoldNext Action = "hold-next" // it waits for Pass, and later ones do not
 	Pause    Action = "pause"     // the process stops until it is sent SIGCONT
 	Kill     Action = "kill"      // the process dies
+	Panic    Action = "panic"     // it panics, and so does each that comes before Pass
 )
 
 // State is what a test may learn about a point.

@@ -61,6 +61,8 @@ func obey(action Action, release <-chan struct{}) {
 	switch action {
 	case Hold, HoldNext:
 		<-release
+	case Panic:
+		panic("the switch fault.Panic is on")
 	case Pause:
 		machine.Current().Pause()
 	case Kill:
@@ -76,7 +78,7 @@ func (p *point) hit() (Action, <-chan struct{}) {
 	if action == Hold || action == HoldNext {
 		p.state.Held++
 	}
-	if action != Hold {
+	if action != Hold && action != Panic {
 		p.action = Pass
 	}
 	return action, p.release
@@ -116,7 +118,7 @@ func steerPoint(w http.ResponseWriter, r *http.Request) {
 	case Pass:
 		close(p.release)
 		p.action, p.release, p.state.Held = Pass, make(chan struct{}), 0
-	case Hold, HoldNext, Pause, Kill:
+	case Hold, HoldNext, Pause, Kill, Panic:
 		// Answer first. Once the lock is free, the process may stop or die.
 		w.Header().Set("Content-Length", "0")
 		_ = http.NewResponseController(w).Flush()

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/net/relay"
@@ -156,7 +157,10 @@ func (d *dispatcher) connect(nodes ...base.NodeID) {
 		}
 		d.polling.Go(func() {
 			for d.ctx.Err() == nil {
-				d.poll(l)
+				if err := contain.Do(func() { d.poll(l) }); err != nil {
+					d.failPhase(err)
+					async.Sleep(d.ctx, contain.RetryDelay)
+				}
 			}
 		})
 	}
@@ -179,13 +183,7 @@ func (d *dispatcher) poll(l *groupPoller) {
 		Spec: d.spec(), Companions: d.companionSpecs(), V3: true,
 		MaxWait: max(pollInterval, time.Duration(len(l.group))*pollSpacing),
 	}
-	d.mu.Lock()
-	l.interrupt, request.Unreachable = interrupt, slices.Collect(maps.Keys(d.unreachable))
-	request.Superseded = l.superseded
-	if d.phase != nil {
-		d.phase.fill(&request, l.group)
-	}
-	d.mu.Unlock()
+	d.fillPoll(l, &request, interrupt)
 	for _, answer := range pollMethod.Call(ctx, d.service.config.Transport, l.group, &request) {
 		if answer.Err == nil || ctx.Err() == nil {
 			d.handleReply(answer, request.Tasks)
@@ -193,6 +191,26 @@ func (d *dispatcher) poll(l *groupPoller) {
 	}
 	if len(request.Tasks) == 0 {
 		async.Sleep(ctx, request.MaxWait)
+	}
+}
+
+func (d *dispatcher) fillPoll(l *groupPoller, request *pollRequest, interrupt context.CancelFunc) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l.interrupt, request.Unreachable = interrupt, slices.Collect(maps.Keys(d.unreachable))
+	request.Superseded = l.superseded
+	if d.phase != nil {
+		d.phase.fill(request, l.group)
+	}
+}
+
+// failPhase fails the phase that is under way, if there is one.
+func (d *dispatcher) failPhase(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.phase != nil {
+		d.phase.failure = err
+		d.phase.wake()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 )
@@ -147,7 +148,9 @@ func (w *worker) deliver(h *holders, p sstSet, files []string) error {
 		for _, node := range h.replicas {
 			if !h.have[node] && !copying[node] {
 				copying[node] = true
-				go func() { ended <- outcome{node, w.copyTo(ctx, node, p, files, &filesSent)} }()
+				go func() {
+					ended <- outcome{node, contain.Run(func() error { return w.copyTo(ctx, node, p, files, &filesSent) })}
+				}()
 			}
 		}
 	}

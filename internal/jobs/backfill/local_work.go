@@ -17,6 +17,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
@@ -260,6 +261,7 @@ func isRoutine(err error) bool {
 }
 
 func (w *worker) perform(kind taskKind, t *task, hasSSTSet bool, scanners []base.NodeID) (err error) {
+	defer contain.Catch(&err)
 	switch kind {
 	case scanTask:
 		t.entries, err = w.scan(&t.result)

@@ -9,10 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/resource/pace"
 )
 
@@ -109,7 +108,7 @@ func (g *gatherer) gather() error {
 	var failure error
 	go func() {
 		defer close(g.pages)
-		pulls, ctx := errgroup.WithContext(ctx)
+		pulls, ctx := contain.WithContext(ctx)
 		pulls.SetLimit(maxPulls)
 		for _, node := range nodes {
 			pulls.Go(func() error { return g.fetch(ctx, node, sources[node], 0) })
@@ -224,7 +223,7 @@ func (g *gatherer) fetch(ctx context.Context, node base.NodeID, sources []base.S
 	if failures == maxPullTries {
 		return fmt.Errorf("pulling entries from node %d: %w", node, err)
 	}
-	others, ctx := errgroup.WithContext(ctx)
+	others, ctx := contain.WithContext(ctx)
 	for node, sources := range g.plan(sources, failures) {
 		others.Go(func() error { return g.fetch(ctx, node, sources, failures) })
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 )
 
@@ -44,7 +45,7 @@ func (w *worker) withPool(loop func(*worker) error) error {
 }
 
 func (p *workerPool) work(w *worker) {
-	if err := p.loop(w); err != nil {
+	if err := contain.Run(func() error { return p.loop(w) }); err != nil {
 		p.fail(err)
 	}
 }

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control"
@@ -408,7 +407,7 @@ func (r *run) fill(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
-	group, filling := errgroup.WithContext(ctx)
+	group, filling := contain.WithContext(ctx)
 	group.SetLimit(maxFills)
 	count := r.countRows(filling, "setting defaults")
 	layout := r.Txns.Layout()

@@ -79,7 +79,7 @@ func (r *run) backfill(ctx context.Context, j job) error {
 
 	reading, stopReading := context.WithCancel(ctx)
 	if j.SideLog {
-		r.working.Go(func() {
+		r.beside(reading, func(reading context.Context) {
 			r.readAhead(reading, catchup.Pass{Table: t, Index: ix.ID, Snapshot: j.Snapshot, After: j.Snapshot})
 		})
 	}

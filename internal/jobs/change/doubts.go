@@ -5,10 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/shardapi"
@@ -111,7 +110,7 @@ func (js *Jobs) awaitCommitsOf(ctx context.Context, values []txn.Key) (base.Time
 		}
 	}
 	fault.Reach("change.awaiting-doubted")
-	var fences errgroup.Group
+	fences := contain.NewGroup()
 	highest := make([]base.Timestamp, len(shards))
 	for i, id := range shards {
 		fences.Go(func() (err error) {

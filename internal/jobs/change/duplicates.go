@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
@@ -45,6 +46,7 @@ func (r *run) searchForDuplicates(ctx context.Context, t *catalog.Table, ix *cat
 	first := make(chan []backfill.DuplicatePair, 1)
 	r.working.Go(func() {
 		defer close(s.done)
+		defer contain.Catch(&s.err)
 		s.pairs, s.err = r.Backfill.Duplicates(searching, t, ix, snapshot, known, func(found []backfill.DuplicatePair) {
 			select {
 			case first <- found:

@@ -7,9 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/hashspace"
@@ -131,11 +130,11 @@ func (r *run) scanKey(ctx context.Context, t *catalog.Table, key base.IndexID) e
 	fault.Reach("change.scanning-keys")
 	done := make(chan hashspace.Range, len(left))
 	var recording sync.WaitGroup
-	recording.Go(func() { r.recordScanned(ctx, key, done) })
+	recording.Go(func() { _ = contain.Do(func() { r.recordScanned(ctx, key, done) }) }) // the records only save a later owner work
 	defer recording.Wait()
 	defer close(done)
 
-	group, scanning := errgroup.WithContext(ctx)
+	group, scanning := contain.WithContext(ctx)
 	group.SetLimit(maxFills)
 	count := r.countRows(scanning, "validating a foreign key")
 	for _, id := range left {

@@ -10,10 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
@@ -66,7 +65,9 @@ func (js *Jobs) Migrate(ctx context.Context, run Query) {
 					resign()
 					return
 				}
-				m.step(ctx)
+				if contain.Do(func() { m.step(ctx) }) != nil {
+					async.Sleep(ctx, contain.RetryDelay)
+				}
 			}
 		})
 		resign()
@@ -183,12 +184,12 @@ func (m *migration) step(ctx context.Context) {
 		_ = m.submitAndWait(ctx, j) // after an error, the next step tries again
 		return
 	}
-	var group errgroup.Group
+	group := contain.NewGroup()
 	group.SetLimit(concurrentRepairs)
 	for _, urgent := range []bool{true, false} {
 		for _, r := range m.repairs {
 			if failed := m.failuresOf(r); r.urgent == urgent && time.Now().After(failed.retryAt) {
-				group.Go(func() error { failed.note(r, r.do(ctx)); return nil })
+				group.Go(func() error { failed.note(r, contain.Run(func() error { return r.do(ctx) })); return nil })
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/cluster/control"
@@ -62,7 +63,7 @@ func (js *Jobs) Run(ctx context.Context) {
 		o := &owner{Jobs: js, term: term, leaseTracker: js.Leases.Track(ctx), gcNow: make(chan struct{}, 1), runs: map[JobID]*run{}}
 		o.publisher = newPublisher(o)
 		for _, work := range []func(context.Context){o.watch, o.reread, o.report, o.indexGC, o.trimHistory, o.eraseParents, o.splitLargeShards, o.publisher.run} {
-			o.working.Go(func() { work(ctx) })
+			o.working.Go(func() { contain.Keep(ctx, work) })
 		}
 		o.serveWhileLeased(ctx)
 		resign()
@@ -107,6 +108,7 @@ func (o *owner) reread(ctx context.Context) {
 
 // handleRecord passes a job's record to its run, which it starts if there is none.
 func (o *owner) handleRecord(ctx context.Context, value []byte, revision int64) {
+	defer contain.Catch(new(error)) // so that the other jobs get their records
 	j, err := decodeJob(value, revision)
 	if err != nil {
 		slog.Error("cannot drive a job", "error", err)

@@ -9,6 +9,8 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/schema/catalog"
@@ -23,7 +25,9 @@ const maxTransitionsPerVersion = 24
 type publisher struct {
 	*owner
 	proposals chan *proposal
-	left      *proposal // it did not fit in the last version
+	taken     []*proposal // all that the version under way has received
+	suspects  int         // how many versions are yet to have one job each, after a panic that may be any job's
+	left      *proposal   // it did not fit in the last version
 	waiting   waitReason
 	schema    *catalog.Schema // the current version; nil after an error, when it must be read again
 }
@@ -65,16 +69,25 @@ func (p *publisher) run(ctx context.Context) {
 			}
 		}
 		batch := []*proposal{p.left}
-		p.left = nil
+		p.left, p.taken = nil, []*proposal{p.left}
 		for err := p.prepare(ctx); err != nil; err = p.prepare(ctx) {
 			p.waiting.setText(err.Error())
 			if !async.Sleep(ctx, maxRetryDelay) {
 				return
 			}
 		}
-		moved, err := p.publish(ctx, p.gather(batch, limit))
-		for _, m := range moved {
-			m.outcome <- err
+		if p.suspects > 0 {
+			p.suspects, limit = p.suspects-1, 1
+		}
+		err := contain.Run(func() error {
+			moved, err := p.publish(ctx, p.gather(batch, limit))
+			for _, m := range moved {
+				m.outcome <- err
+			}
+			return err
+		})
+		if contain.Panic(err) != nil {
+			p.blame(err)
 		}
 		// One job's failed condition, or sheer size, fails the whole batch. So
 		// after a failure the next job goes alone.
@@ -104,6 +117,7 @@ func (p *publisher) gather(batch []*proposal, limit int) []*proposal {
 	for more := true; more && len(batch) < limit && size < batchBytes; {
 		select {
 		case next := <-p.proposals:
+			p.taken = append(p.taken, next)
 			size, ops = size+next.job.transitionBytes(p.schema), ops+next.job.transitionOps()
 			more = ops <= etcdclient.MaxTxnOps
 			if more {
@@ -163,6 +177,7 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 	var ops []clientv3.Op
 	pending := pendingRecords(batch)
 	for _, m := range batch {
+		fault.Reach("change.transition")
 		dropped, err := p.transition(&m.job, edit, now.Latest)
 		if refusal, ok := errors.AsType[*pgerr.Error](err); ok {
 			m.job.Error = refusal

@@ -8,9 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/txn"
@@ -74,7 +73,7 @@ func (cmd *shardCommand) runOn(ctx context.Context, db *txn.DB, id base.ShardID)
 // runOnAll runs the command on some shards concurrently, until one fails. It calls done for each
 // success, on any goroutine.
 func (cmd *shardCommand) runOnAll(ctx context.Context, db *txn.DB, shards []base.ShardID, what string, done func(shardCommandReply)) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(maxShardCalls)
 	for _, id := range shards {
 		group.Go(func() error {

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/resource/admission"
@@ -52,10 +51,13 @@ func (c coverages) extend(ctx context.Context, s *Service, shards []base.ShardID
 }
 
 func onEach(ctx context.Context, shards []base.ShardID, do func(context.Context, base.ShardID) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
+	calls, ctx := contain.WithContext(ctx)
 	calls.SetLimit(shardsAtOnce)
 	for _, id := range shards {
-		calls.Go(func() error { return do(ctx, id) })
+		calls.Go(func() error {
+			fault.Reach("feed.calling")
+			return do(ctx, id)
+		})
 	}
 	return calls.Wait()
 }

@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -197,6 +198,7 @@ var errClaimLost = pgerr.New(pgerr.ObjectInUse, "another session has taken or dr
 
 // store may fail. The consumer then gets some transactions again, or has to wait for its slot.
 func (c *Claim) store(ctx context.Context, change func(*Slot) *Slot) {
+	defer contain.Catch(new(error))
 	_ = update(ctx, c.service, slotPrefix, c.Name, func(slot *Slot) (*Slot, error) {
 		if slot == nil || slot.Holder.Token != c.Holder.Token {
 			c.lost.Store(true)

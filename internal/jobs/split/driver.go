@@ -9,10 +9,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/promauto"
@@ -236,7 +236,7 @@ func (d *driver) activateChildren(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var calls errgroup.Group
+	calls := contain.NewGroup()
 	for _, child := range d.targets {
 		calls.Go(func() error { return d.Txns.Activate(ctx, child, inherited) })
 	}

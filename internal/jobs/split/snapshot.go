@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/resource/pace"
@@ -86,7 +85,7 @@ func (d *driver) sendFiles(ctx context.Context) (next *store.Position, err error
 		return d.route(ctx, versions, func(target int, v *shard.Copied) error { return writers[target].Add(v) })
 	})
 	if err == nil {
-		var deliveries errgroup.Group
+		deliveries := contain.NewGroup()
 		for _, w := range writers {
 			deliveries.Go(func() error { return d.deliver(ctx, w, next) })
 		}

@@ -32,6 +32,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/ticker"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/kv/replica"
@@ -73,13 +74,13 @@ func (s *Service) Run(ctx context.Context) {
 		if _, busy := s.driving.LoadOrStore(parent, nil); !busy {
 			drivers.Go(func() {
 				defer s.driving.Delete(parent)
-				if err := drive(); err != nil {
+				if err := contain.Run(drive); err != nil {
 					slog.Debug("a split will be taken up again", "shard", parent, "error", err)
 				}
 			})
 		}
 	}
-	drivers.Go(func() { s.watchParents(ctx, start) })
+	drivers.Go(func() { contain.Keep(ctx, func(ctx context.Context) { s.watchParents(ctx, start) }) })
 	for range ticker.Every(ctx, pollInterval) {
 		splits := s.Placement.Splits()
 		if len(splits) == 0 {
@@ -121,7 +122,10 @@ func (s *Service) drive(ctx context.Context, record placement.Split) error {
 		}
 	}()
 	for ctx.Err() == nil {
-		err := d.try(ctx)
+		err := contain.Run(func() error { return d.try(ctx) })
+		if cause := contain.Panic(err); cause != nil { // a split that is past its copying cannot be abandoned, and tries again
+			err = failure{cause}
+		}
 		if failure, ok := errors.AsType[failure](err); ok {
 			slog.Warn("a split is rolled back", "shard", d.Parent, "error", failure.cause)
 			err = s.Placement.AbandonSplit(ctx, d.FirstChild, failure.cause)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/wire"
 )
 
@@ -67,9 +68,13 @@ func (m *Method[Request, Reply]) FailFast() *Method[Request, Reply] {
 	return m
 }
 
-// Handle serves the method with f, which may block. If f's error is a
-// *pgerr.Error it reaches the caller intact; of any other, only the text does.
-func (m *Method[Request, Reply]) Handle(t *Transport, f func(ctx context.Context, from base.NodeID, request *Request) (*Reply, error)) {
+// Handle serves the method with a function that may block. If its error is a
+// *pgerr.Error it reaches the caller intact; of any other, only the text does. So does a panic that can be contained.
+func (m *Method[Request, Reply]) Handle(t *Transport, serve func(ctx context.Context, from base.NodeID, request *Request) (*Reply, error)) {
+	f := func(ctx context.Context, from base.NodeID, request *Request) (_ *Reply, err error) {
+		defer contain.Catch(&err)
+		return serve(ctx, from, request)
+	}
 	t.handlers[m.id].Store(&handler{
 		direct: f,
 		decode: decodeMessage[Request],
@@ -183,7 +188,9 @@ func NewStream(id uint8, name string) *Stream { return &Stream{newEndpoint(id, n
 
 // Handle serves each stream with f, and closes it when f returns.
 func (s *Stream) Handle(t *Transport, f func(ctx context.Context, from base.NodeID, conn net.Conn)) {
-	t.handlers[s.id].Store(&handler{stream: f})
+	t.handlers[s.id].Store(&handler{stream: func(ctx context.Context, from base.NodeID, conn net.Conn) {
+		_ = contain.Do(func() { f(ctx, from, conn) }) // the peer sees the stream end
+	}})
 }
 
 // Open starts a stream to a node, which may be this one. It lasts until it is

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/sql/activity"
 )
 
@@ -52,7 +53,7 @@ func (s *Session) WaitForJob(ctx context.Context, wait func(context.Context) err
 	defer cancel()
 	outcome := make(chan error, 1)
 	go func() {
-		outcome <- wait(waiting)
+		outcome <- contain.Run(func() error { return wait(waiting) })
 		cancel()
 	}()
 	rows := rowDeadlockFinder{service: s.service, pid: s.pid}

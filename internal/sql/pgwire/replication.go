@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql"
 	"ledgerline/internal/sql/replication"
@@ -45,9 +46,9 @@ func (c *conn) CopyBoth(ctx context.Context, send func(context.Context, replicat
 	received := make(chan struct{})
 	go func() {
 		defer close(received)
-		stop(c.receiveStream(receive))
+		stop(contain.Run(func() error { return c.receiveStream(receive) }))
 	}()
-	err := send(ctx, copyBoth{c})
+	err := contain.Run(func() error { return send(ctx, copyBoth{c}) })
 	if !errors.Is(err, errStreamEnded) {
 		err = c.terminate(pgerr.From(err))
 		<-received

@@ -6,9 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport"
@@ -135,7 +134,7 @@ func askAll[Request, Reply any](ctx context.Context, s *Service, method *transpo
 		return nil, err
 	}
 	var mu sync.Mutex
-	var calls errgroup.Group
+	calls := contain.NewGroup()
 	calls.SetLimit(atOnce)
 	for _, node := range nodes {
 		if !node.Live && node.ID != s.plane.Self() {

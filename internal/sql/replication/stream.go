@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
@@ -96,7 +97,7 @@ type walStream struct {
 
 func (w *walStream) run(ctx context.Context, reader *feed.Reader, sink feed.Sink) error {
 	defer async.Spawn(func(ctx context.Context) {
-		for async.Sleep(ctx, pingInterval) && w.keepalive(true) == nil {
+		for async.Sleep(ctx, pingInterval) && contain.Run(func() error { return w.keepalive(true) }) == nil {
 		}
 	})()
 	for {

@@ -5,9 +5,8 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
@@ -120,7 +119,7 @@ func (c Cluster) TableStatistics(env *expr.Env, tables []*catalog.Table) ([]pgca
 	warnOfSilent(env, silent)
 	// A shard that does not answer costs one timeout, and leaves the remaining tables without their rows.
 	const sampleRows, tablesAtOnce = 1024, 4
-	samples, ctx := errgroup.WithContext(env.Context)
+	samples, ctx := contain.WithContext(env.Context)
 	samples.SetLimit(tablesAtOnce)
 	all := make([]pgcatalog.TableStatistics, len(tables))
 	for i, t := range tables {

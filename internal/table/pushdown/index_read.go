@@ -3,6 +3,7 @@ package pushdown
 import (
 	"slices"
 
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
@@ -35,7 +36,8 @@ type indexReadReducer struct {
 	deriver *codec.Deriver
 }
 
-func (r indexReadReducer) Add(row txn.Entry, emit func(txn.Entry)) error {
+func (r indexReadReducer) Add(row txn.Entry, emit func(txn.Entry)) (err error) {
+	defer contain.Catch(&err)
 	r.env.Reset()
 	entries, err := r.deriver.Entries(&r.env, row.Key, row.Value)
 	for _, e := range entries {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/txn"
@@ -56,8 +58,9 @@ func FilterAndTrim(table *codec.Table, index *codec.Index, filter *expr.Expr, co
 // pageOverhead is what a page takes while its pushdown waits: mostly a goroutine's stack.
 const pageOverhead = 32 << 10
 
-// Reducer implements shard.Pushdowns.
-func (p Evaluator) Reducer(ctx context.Context, pushdown []byte, yield func() error) (shard.Reducer, error) {
+// Reducer implements shard.Pushdowns. It and the reducer's methods contain their panics, which must not unwind through the shard.
+func (p Evaluator) Reducer(ctx context.Context, pushdown []byte, yield func() error) (_ shard.Reducer, err error) {
+	defer contain.Catch(&err)
 	r := new(reducer)
 	if err := wire.Unmarshal(pushdown, &r.scanPushdown); err != nil {
 		return nil, err
@@ -83,7 +86,8 @@ type reducer struct {
 	picker  topPicker
 }
 
-func (r *reducer) Add(e txn.Entry, emit func(txn.Entry)) error {
+func (r *reducer) Add(e txn.Entry, emit func(txn.Entry)) (err error) {
+	defer contain.Catch(&err)
 	if err := r.reader.Read(e.Key, e.Value, r.row); err != nil {
 		return err
 	}
@@ -114,7 +118,9 @@ func (r *reducer) Add(e txn.Entry, emit func(txn.Entry)) error {
 	return nil
 }
 
-func (r *reducer) Finish(emit func(txn.Entry)) error {
+func (r *reducer) Finish(emit func(txn.Entry)) (err error) {
+	defer contain.Catch(&err)
+	fault.Reach("pushdown.reduced")
 	if r.top != nil {
 		r.picker.flush(r.top, emit)
 	}

@@ -2,6 +2,8 @@ package pushdown
 
 import (
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/txn"
@@ -85,7 +87,9 @@ const (
 )
 
 // Update implements shard.Pushdowns.
-func (Evaluator) Update(pushdown, _, old []byte, written base.Timestamp) (shard.UpdateResult, error) {
+func (Evaluator) Update(pushdown, _, old []byte, written base.Timestamp) (_ shard.UpdateResult, err error) {
+	defer contain.Catch(&err)
+	fault.Reach("pushdown.update")
 	var u Update
 	if err := wire.Unmarshal(pushdown, &u.message); err != nil {
 		return shard.UpdateResult{}, err

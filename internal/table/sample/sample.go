@@ -10,9 +10,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/txn"
@@ -112,7 +111,7 @@ func (d *drawing) fromAllShards(ctx context.Context) error {
 
 // ask samples some shards, each for its number of entries.
 func (d *drawing) ask(ctx context.Context, entries map[int]int) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	// Even a slow sample of hundreds of shards asks several at once, or it would not end in time.
 	group.SetLimit(max(d.atOnce, len(entries)/maxShards))
 	for _, id := range slices.Sorted(maps.Keys(entries)) {

@@ -62,6 +62,9 @@ func (p *Point) PauseNode() { p.steer(fault.Pause) }
 // KillNode makes the node kill itself when it next reaches the point.
 func (p *Point) KillNode() { p.steer(fault.Kill) }
 
+// Panic makes every goroutine that reaches the point panic, until Release.
+func (p *Point) Panic() { p.steer(fault.Panic) }
+
 func (p *Point) path() string { return "/fault/points/" + url.PathEscape(p.name) }
 
 func (p *Point) state() (state fault.State) {
@@ -88,6 +91,13 @@ func (c *Cluster) Points(name string) (points Points) {
 func (ps Points) Hold() {
 	for _, p := range ps {
 		p.Hold()
+	}
+}
+
+// Panic makes them all panic.
+func (ps Points) Panic() {
+	for _, p := range ps {
+		p.Panic()
 	}
 }
 

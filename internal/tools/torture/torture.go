@@ -375,7 +375,8 @@ func awaitWrites(ctx context.Context, clients *client.Clients, count int64) bool
 func (r *run) searchLogs(n *nemesis.Nemesis) {
 	for _, node := range n.Nodes {
 		for line := range strings.Lines(node.Log()) {
-			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.Contains(line, "WARNING: DATA RACE") {
+			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.Contains(line, "WARNING: DATA RACE") ||
+				strings.Contains(line, "ERROR work panicked") {
 				r.recorder.Incident("exit", "node %d printed %q", node.ID, line)
 			}
 			if _, text, found := strings.Cut(line, "INFO took a schema lease at="); found {

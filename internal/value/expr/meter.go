@@ -3,11 +3,10 @@ package expr
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"runtime/debug"
 	"sync"
 	"time"
 
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/admission"
@@ -82,15 +81,14 @@ func Interrupted(err error) bool {
 }
 
 // catch is deferred by every entry point. It turns any panic into the evaluation's
-// error, because shards and backfills evaluate on goroutines that have no other recover.
+// error, and marks it so that no caller takes it for a verdict on the row.
 func catch(err *error) {
 	switch failure := recover().(type) {
 	case nil:
 	case interruption:
 		*err = failure
 	default:
-		slog.Error("expression panicked", "panic", failure, "stack", string(debug.Stack()))
-		*err = interruption{pgerr.New(pgerr.InternalError, "internal error: %v", failure)}
+		*err = interruption{contain.Error(failure)}
 	}
 }
 

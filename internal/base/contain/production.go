@@ -1,0 +1,5 @@
+//go:build !simulation
+
+package contain
+
+const stopsAlways = false
