@@ -1,5 +1,5 @@
-// Package invariant stops a node whose state contradicts what its code relies on.
-// A crash costs a failover, while carrying on could give a wrong answer.
+// Package invariant panics if state contradicts what the code relies on, since carrying on could give a wrong answer.
+// That stops the node if the state is shared, and otherwise only a statement, stream or job: see package contain.
 //
 // A cheap check always runs:
 //
