@@ -13,7 +13,7 @@ import (
 // PostgreSQL's order: parent by parent as they were written, and for each parent key by key, each like a statement.
 //
 // One search for each key still finds and locks the children of all parents. No child can join them later, since
-// its parent is gone. But an earlier action or a trigger can write one, and that parent's search is then made again.
+// its parent is gone. But an earlier action or a trigger can write one, and that parent's children are then read again.
 
 // An action is what one foreign key has to do for some removed keys.
 type action struct {
@@ -120,7 +120,7 @@ func (r *actionRunner) actInTurns(ctx context.Context, actions []action) error {
 		changes := func(r removal) bool { return changesChildren(a.fk.actionFor(r)) }
 		changing := slices.DeleteFunc(slices.Clone(a.removals), func(r removal) bool { return !changes(r) })
 		actions[i].removals = slices.DeleteFunc(a.removals, changes)
-		found, err := t.find(ctx, action{a.fk, changing})
+		found, err := t.find(ctx, action{a.fk, changing}, nil)
 		if err != nil {
 			return err
 		}
@@ -135,13 +135,19 @@ func (r *actionRunner) actInTurns(ctx context.Context, actions []action) error {
 	return nil
 }
 
-// find locks the children of an action's parents, and returns the action's turns.
-func (t *turnTaker) find(ctx context.Context, a action) ([]*turn, error) {
+// find locks the children of an action's parents, and returns the action's turns. If an earlier search has found
+// them, and they have kept their primary keys, it reads just those. The commit then goes by the earlier search.
+func (t *turnTaker) find(ctx context.Context, a action, earlier *turn) ([]*turn, error) {
 	search, err := t.txn.openSearch(ctx, a, applyAction)
 	if search == nil {
 		return nil, err
 	}
 	t.searches = append(t.searches, search)
+	if earlier != nil && earlier.fk.child.Primary.ID == search.fk.child.Primary.ID {
+		if search.within, err = earlier.primaryKeys(); err != nil {
+			return nil, err
+		}
+	}
 	turns, found := turnsOf(search), false
 	err = search.visitChildren(ctx, func(r *removal, row *Row) error {
 		at, _ := slices.BinarySearchFunc(turns, r.position, func(own *turn, position int) int {
@@ -150,7 +156,33 @@ func (t *turnTaker) find(ctx context.Context, a action) ([]*turn, error) {
 		turns[at].children, found = append(turns[at].children, foundChild{r, row.Ref}), true
 		return t.charge(foundChildBytes + len(row.Ref.entry.Key) + len(row.Ref.entry.Value))
 	})
+	if search.within != nil {
+		return turns, err
+	}
 	return turns, search.conclude(ctx, found, err)
+}
+
+// primaryKeys returns those of a turn's children, or nil if one has got another since it was found.
+func (t *turn) primaryKeys() (keys []Range, _ error) {
+	b, table := &t.search.txn.buffer, t.fk.child
+	row := make([]datum.Datum, len(table.Columns))
+	for _, child := range t.children {
+		e := child.row.entry
+		for at := b.Last(b.Find(table), e.Key); at >= t.search.start; at = b.At(at).Previous() {
+			if _, moved := b.MovedTo(at); moved {
+				return nil, nil
+			}
+		}
+		if err := table.Primary.Read(e.Key, e.Value, row); err != nil {
+			return nil, err
+		}
+		var key []datum.Datum
+		for _, part := range table.Primary.Keys {
+			key = append(key, row[part.Expr.Index])
+		}
+		keys = append(keys, Range{Equal: key})
+	}
+	return keys, nil
 }
 
 func (t *turnTaker) charge(bytes int) error {
@@ -168,7 +200,7 @@ func (t *turnTaker) take(ctx context.Context, next *turn) error {
 	}
 	before := len(t.searches)
 	defer t.closeFrom(before)
-	again, err := t.find(ctx, next.action)
+	again, err := t.find(ctx, next.action, next)
 	for i := 0; i < len(again) && err == nil; i++ {
 		err = t.act(ctx, again[i])
 	}

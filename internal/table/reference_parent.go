@@ -228,8 +228,9 @@ const (
 type childSearch struct {
 	*Statement
 	action
-	mode  searchMode
-	byKey map[string]*removal
+	mode   searchMode
+	byKey  map[string]*removal
+	within []Range // the primary keys of all children, if they are known
 }
 
 // searchChildren deals with the rows that refer to some removed keys, and records the search for the commit.
@@ -258,7 +259,7 @@ func (t *Txn) openSearch(ctx context.Context, a action, mode searchMode) (*child
 	if s == nil {
 		return nil, err
 	}
-	c := &childSearch{s, action{fk, a.removals}, mode, make(map[string]*removal, len(a.removals))}
+	c := &childSearch{s, action{fk, a.removals}, mode, make(map[string]*removal, len(a.removals)), nil}
 	for i := range c.removals {
 		r := &c.removals[i]
 		r.encoded = fk.encode(fk.index, r.old) // the index may be another by now
@@ -331,6 +332,9 @@ func (c *childSearch) visitChildren(ctx context.Context, act func(*removal, *Row
 	scan, err := s.childScan(fk, removals)
 	if err != nil {
 		return err
+	}
+	if c.within != nil {
+		scan.Index, scan.Ranges = fk.child.Primary.Index, c.within
 	}
 	if mode != observe { // a row that is being deleted or moved is waited for
 		scan.Residual = func(row []datum.Datum) (bool, error) { return removalOf(row) != nil, nil }

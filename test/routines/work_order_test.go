@@ -36,16 +36,18 @@ CREATE TABLE defaulted (k int, d int DEFAULT bump(1, 3))`
 // AFTER triggers have a log of their own: ours wait for all actions, where PostgreSQL's fire between them.
 const familySchema = `
 CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3);
-CREATE TABLE son (id int PRIMARY KEY, p int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, n int);
+CREATE TABLE son (id int PRIMARY KEY, p int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, n int,
+	q int REFERENCES parent ON DELETE SET NULL ON UPDATE CASCADE);
 CREATE TABLE daughter (p int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, id int,
 	q int REFERENCES parent ON DELETE SET NULL ON UPDATE CASCADE, PRIMARY KEY (p, id));
 CREATE TABLE grandchild (s int REFERENCES son ON DELETE CASCADE);
-INSERT INTO son SELECT i, 1 + i % 3, 0 FROM generate_series(1, 6) i;
+INSERT INTO son SELECT i, 1 + i % 3, 0, 1 + i % 3 FROM generate_series(1, 6) i;
 INSERT INTO daughter SELECT p, id, p FROM son; INSERT INTO grandchild SELECT id FROM son;
 CREATE TABLE fired (n int);
 CREATE FUNCTION family() RETURNS text STABLE LANGUAGE sql AS $$SELECT concat_ws(',',
 	(SELECT count(*) || '/' || count(DISTINCT p) || '/' || coalesce(sum(n), 0) FROM son WHERE p < 9),
-	(SELECT count(*) FROM daughter WHERE q < 9), (SELECT count(*) FROM grandchild), (SELECT count(*) FROM fired))$$;
+	(SELECT count(*) FROM son WHERE q < 9), (SELECT count(*) FROM daughter WHERE q < 9),
+	(SELECT count(*) FROM grandchild), (SELECT count(*) FROM fired))$$;
 CREATE FUNCTION judged(name text) RETURNS bool STABLE LANGUAGE plpgsql AS
 	$$BEGIN PERFORM note(concat('when:', name, '=', family())); RETURN true; END$$;
 CREATE FUNCTION on_action() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
