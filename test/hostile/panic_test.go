@@ -64,7 +64,7 @@ func TestAPanicAtAnyStepOfAJobRollsItBack(t *testing.T) {
 		points := cluster.Points(c.point)
 		points.Panic()
 		done := conn.Go(c.sql)
-		if c.point == "change.queued" || c.point == "change.transition" { // which the rollback passes too
+		if c.point == "change.queued" { // which the failed job passes too, and so cannot end yet
 			awaitJob(t, cluster, "error LIKE '%fault.Panic%'")
 			points.Release()
 		}

@@ -33,7 +33,7 @@ CREATE TRIGGER t BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION on_ins
 CREATE TABLE defaulted (k int, d int DEFAULT bump(1, 3))`
 
 // familySchema has families of one shape, so that a log without keys is the same in whichever order parents are written.
-// AFTER triggers have a log of their own: ours wait for all actions, where PostgreSQL's fire between them.
+// A statement's AFTER triggers have a log of their own: ours wait for all actions, where PostgreSQL's fire between them.
 const familySchema = `
 CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3);
 CREATE TABLE son (id int PRIMARY KEY, p int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, n int,
@@ -51,13 +51,13 @@ CREATE FUNCTION family() RETURNS text STABLE LANGUAGE sql AS $$SELECT concat_ws(
 CREATE FUNCTION judged(name text) RETURNS bool STABLE LANGUAGE plpgsql AS
 	$$BEGIN PERFORM note(concat('when:', name, '=', family())); RETURN true; END$$;
 CREATE FUNCTION on_action() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-	IF tg_when = 'AFTER' THEN
+	IF tg_when = 'AFTER' AND pg_trigger_depth() = 1 THEN
 		PERFORM set_config('my.after', concat(current_setting('my.after'), ' ', tg_name, ':', tg_op), false);
 		RETURN NULL;
 	END IF;
 	PERFORM note(concat(tg_name, ':', tg_op));
 	INSERT INTO fired VALUES (1);
-	IF tg_table_name = 'daughter' AND tg_nargs > 0 THEN UPDATE son SET n = n + 1 WHERE p > 9; END IF;
+	IF tg_when = 'BEFORE' AND tg_table_name = 'daughter' AND tg_nargs > 0 THEN UPDATE son SET n = n + 1 WHERE p > 9; END IF;
 	RETURN coalesce(new, old); END$$`
 
 // An orderCase is a statement, and what comes before it in its transaction block. With no prelude it is in no block.
