@@ -13,8 +13,6 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(`CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
-		CREATE TABLE times (id int PRIMARY KEY, at timestamptz, day date);
-		INSERT INTO times VALUES (1, '2020-01-01', '2020-01-01'), (2, 'infinity', '300000-01-01');
 		CREATE TABLE twin (LIKE t); INSERT INTO twin VALUES (2, 0);
 		CREATE FUNCTION to_json(r t) RETURNS json LANGUAGE sql RETURN json '0';
 		CREATE FUNCTION shown(r twin) RETURNS json LANGUAGE plpgsql AS 'BEGIN RETURN to_json(r); END';
@@ -37,15 +35,10 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 	conn.Do("DROP TYPE mood CASCADE; ALTER TABLE bill ADD extra text")
 	conn.Do("ALTER TABLE slip DROP note; ALTER TABLE slip RENAME city TO town; ALTER TABLE slip ADD city text DEFAULT 'Oslo'")
 	for _, c := range []struct{ query, postgres string }{
-		{"SELECT a.id FROM times a JOIN times b ON a.at = b.day", "1"},
-		{"SELECT id FROM times WHERE at = ANY (ARRAY[date '300000-01-01', '2020-01-01'])", "1"},
-		{"SELECT id FROM times WHERE (at, id) > (date '300000-01-01', 0)", "2"},
 		{"SELECT shown(twin) FROM twin", `{"id":2,"n":0}`},
 		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
-		{"SELECT try($$date 'y1999m01d08'$$)", "ok"},
 		{"SELECT try($$extract(julian FROM now())$$)", "ok"},
 		{"SELECT try($$'a'::text ~<~ 'b'$$)", "ok"},
-		{"SELECT try($$date 'Mon 1999.032'$$)", "caught"},
 		{"SELECT kind(t) FROM t", "row"},
 		{"SELECT * FROM passes", "(1,)"},
 		{"SELECT * FROM billed", "bank"},
