@@ -219,6 +219,8 @@ This page is generated. [README.md](README.md) says how.
 | [2300](2300-a-victim-finds-its-deadlock-twice.md) | A victim finds its deadlock twice before it aborts | current. It corrects [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) for [1920](1920-a-waiter-keeps-its-place.md) |
 | [2534](2534-a-snapshot-lost-with-the-lease.md) | A statement that lost its snapshot with its node's lease was told not to retry | current |
 | [3004](3004-a-snapshot-lost-between-statements.md) | A block that lost its snapshot between two statements was told not to retry | current |
+| [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | current |
+| [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
 
 ## Hot rows and skew
 
@@ -444,6 +446,7 @@ This page is generated. [README.md](README.md) says how.
 | [2275](2275-keep-the-time-on-starved-nodes.md) | Keep the cluster's time on starved nodes | current |
 | [2278](2278-an-idle-node-outgrew-its-small-pages.md) | An idle node outgrew its small pages | current |
 | [2311](2311-a-wide-commit-waits-for-a-compaction.md) | A wide commit waits for a compaction | current |
+| [4202](4202-contain-a-panic-by-where-it-arises.md) | Contain a panic by where it arises | current |
 
 ## Security and operations
 
@@ -1208,9 +1211,9 @@ This page is generated. [README.md](README.md) says how.
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3530](3530-others-caught-an-upgrades-refusal.md) | OTHERS caught the refusal of an upgrade or an invalid index | current |
 | [3531](3531-others-missed-bad-input.md) | OTHERS missed plain bad input | current |
-| [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | current |
+| [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
-| [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | current |
+| [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
 | [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
@@ -1226,7 +1229,7 @@ This page is generated. [README.md](README.md) says how.
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
 | [3640](3640-others-missed-a-users-table.md) | OTHERS missed a user's missing table | current |
 | [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | current |
-| [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | current |
+| [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | superseded by [4400](4400-dates-follow-postgresqls-rules.md) |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | current |
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
