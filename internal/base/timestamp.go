@@ -16,8 +16,16 @@ func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d) }
 // Sub returns how long after earlier t is.
 func (t Timestamp) Sub(earlier Timestamp) time.Duration { return time.Duration(t - earlier) }
 
-// Time returns t as a date, for people to read.
-func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)) }
+// Stored returns t as the records of jobs have it. That is no time by the wall clock: clock.Timeline gives those.
+func (t Timestamp) Stored() time.Time { return time.Unix(0, int64(t)) }
+
+// StoredTimestamp is the inverse of Stored. The zero time gives 0.
+func StoredTimestamp(stored time.Time) Timestamp {
+	if stored.IsZero() {
+		return 0
+	}
+	return Timestamp(stored.UnixNano())
+}
 
 // Wire implements wire.Message.
 func (t *Timestamp) Wire(c *wire.Codec) { wire.Int(c, t) }

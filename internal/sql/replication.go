@@ -15,7 +15,7 @@ import (
 
 // NewSender returns what runs the session's replication commands, for Replicate.
 func (s *Session) NewSender(conn replication.Conn) *replication.Sender {
-	return &replication.Sender{Feed: s.engine.Feed, Conn: conn, PID: uint32(s.variables.pid), UseSnapshot: s.variables.importSnapshot}
+	return &replication.Sender{Feed: s.engine.Feed, Clock: s.engine.Jobs.Clock, Conn: conn, PID: uint32(s.variables.pid), UseSnapshot: s.variables.importSnapshot}
 }
 
 // Replicate is Query for a replication connection, which takes its own commands besides SQL.

@@ -33,6 +33,8 @@ type consumer struct {
 	position pglogrepl.LSN // it has all commits before this
 	conn     *pgconn.PgConn
 	tables   map[uint32]string
+
+	committed time.Time // the last transaction
 }
 
 func (c *consumer) tryStart(n *testcluster.Node) (err error) {
@@ -109,6 +111,7 @@ func (c *consumer) readUpTo(lsn string, visit func([]change)) {
 				changes = append(changes, change{kind: "truncate", table: c.tables[id]})
 			}
 		case *pglogrepl.CommitMessage:
+			c.committed = m.CommitTime
 			visit(changes)
 			c.position, changes = m.TransactionEndLSN, nil
 		}

@@ -3,28 +3,18 @@ package replication
 import (
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
-
-// restartWith restarts a node with a switch that is on from the start, for this once.
-func restartWith(n *testcluster.Node, name string) {
-	argv := n.Argv
-	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=" + name}, argv)
-	n.Restart()
-	n.Argv = argv
-}
 
 func TestAStartWithAnAbsurdWallClockLosesNothing(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
 	n.Connect().Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-	restartWith(n, "clock.wall-at-end")
+	n.RestartWith("clock.wall-at-end")
 	n.Connect().Do("INSERT INTO t VALUES (2)")
 	n.Restart()
 	if got := n.Connect().Text("SELECT count(*) FROM t"); got != "2" {
@@ -39,7 +29,7 @@ func TestAStartWithAFastWallClockEndsNoRetainedSnapshot(t *testing.T) {
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
 	snapshot := conn.Text("SELECT ledgerline.snapshot()")
 	conn.Do(fmt.Sprintf("SELECT ledgerline.retain_snapshot(%s, 3600)", snapshot))
-	restartWith(n, "clock.wall-ahead")
+	n.RestartWith("clock.wall-ahead")
 
 	read := fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; TABLE t; COMMIT", snapshot)
 	conn = n.Connect()

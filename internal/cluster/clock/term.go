@@ -99,6 +99,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	isTimekeeper.Inc()
 	defer isTimekeeper.Dec()
 	defer async.Spawn(c.reviewMembers)()
+	defer async.Spawn(func(ctx context.Context) { c.recordPoints(ctx, term) })()
 
 	for pause := time.Duration(0); ; {
 		select {

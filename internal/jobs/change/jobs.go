@@ -157,7 +157,7 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 	if err != nil {
 		return 0, err
 	}
-	j.ID, j.StartedAt = cmp.Or(js.id, JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version)), now.Latest.Time()
+	j.ID, j.StartedAt = cmp.Or(js.id, JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version)), now.Latest.Stored()
 	j.LockTimeout, j.Detached = js.lockTimeout, js.detached
 	limit := js.queueLimit(&j)
 	free := limit - reply.Responses[2].GetResponseRange().Count

@@ -191,7 +191,8 @@ func (o *owner) settle(ctx context.Context, version uint64, w *waitReason) error
 			if r.Version == lease.PlaceholderVersion {
 				return fmt.Sprintf("node %d: it is trying to get a lease", r.Node)
 			}
-			return fmt.Sprintf("node %d: its lease on schema version %d runs until %s", r.Node, r.Version, r.End.Time().UTC().Format("15:04:05.0 MST"))
+			end := o.Clock.RecentTimeline(ctx).TimeAt(r.End)
+			return fmt.Sprintf("node %d: its lease on schema version %d runs until %s", r.Node, r.Version, end.UTC().Format("15:04:05.0 MST"))
 		}))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -30,7 +29,7 @@ type Report struct {
 	SecondsLeft           float64 // negative if unknown
 	WaitingFor            string
 	Error                 *pgerr.Error
-	StartedAt, FinishedAt time.Time
+	StartedAt, FinishedAt base.Timestamp
 	Profile               string
 	Pace                  string // of a CREATE INDEX: auto or full
 	Task, Shards          string // as in backfill.Progress
@@ -80,7 +79,7 @@ func (j *job) report(p backfill.Progress) Report {
 		ID: j.ID, Namespace: j.Namespace, Statement: j.Statement, Table: j.Table, Index: j.Index,
 		Status: j.status(), Phase: j.phase(),
 		RowsTotal: j.Rows, SecondsLeft: -1, WaitingFor: p.WaitingFor,
-		Error: j.Error, StartedAt: j.StartedAt, FinishedAt: j.FinishedAt, Profile: j.Profile,
+		Error: j.Error, StartedAt: base.StoredTimestamp(j.StartedAt), FinishedAt: base.StoredTimestamp(j.FinishedAt), Profile: j.Profile,
 	}
 	j.rules().describe(&r, p)
 	return r

@@ -22,6 +22,7 @@ type encoder struct {
 	at        base.Timestamp // of the open transaction
 	changes   int            // how many it has had
 	buffer    []byte
+	commitTime
 }
 
 // A description is what the client has been told of a table.
@@ -42,14 +43,15 @@ func appendString(b []byte, s string) []byte { return append(append(b, s...), 0)
 
 func (e *encoder) Begin(at base.Timestamp) error {
 	e.at, e.changes = at, 0
+	e.date(at)
 	const firstXID = 3
 	xid := max(uint32(at), firstXID)
-	return e.send(be.AppendUint32(appendTime(be.AppendUint64(append(e.buffer, 'B'), uint64(at)), at.Time()), xid))
+	return e.send(be.AppendUint32(appendTime(be.AppendUint64(append(e.buffer, 'B'), uint64(at)), e.time), xid))
 }
 
 func (e *encoder) Commit() error {
 	message := be.AppendUint64(be.AppendUint64(append(e.buffer, 'C', 0), uint64(e.at)), uint64(After(e.at)))
-	return e.out.data(After(e.at), appendTime(message, e.at.Time()), true)
+	return e.out.data(After(e.at), appendTime(message, e.time), true)
 }
 
 // describe tells the client of a table, unless it knows it so.

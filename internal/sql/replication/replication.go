@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
@@ -40,6 +41,7 @@ type Stream interface {
 // A Sender runs the commands of one connection. It must be closed.
 type Sender struct {
 	Feed     *feed.Service
+	Clock    *clock.Clock
 	Conn     Conn
 	PID      uint32
 	Database *catalog.Table // of the next command

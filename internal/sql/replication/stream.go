@@ -75,7 +75,7 @@ func (s *Sender) start(ctx context.Context, c *Command) error {
 	w.sent.Store(uint64(After(reader.Position)))
 	send := func(ctx context.Context, out Stream) error {
 		w.out = out
-		return w.run(ctx, reader, &encoder{out: &w, binary: inBinary, keysOnly: len(publications) == 0, described: map[catalog.TableID]*description{}})
+		return w.run(ctx, reader, &encoder{commitTime: s.commitTime(ctx), out: &w, binary: inBinary, keysOnly: len(publications) == 0, described: map[catalog.TableID]*description{}})
 	}
 	return s.Conn.CopyBoth(ctx, send, func(message []byte) {
 		if len(message) == statusBytes && message[0] == 'r' {

@@ -193,7 +193,7 @@ func (c Cluster) locksView() *plan.Source {
 			}
 			entries, _ := c.tableLocks(env)
 			for _, entry := range entries {
-				rows = append(rows, tableLockRow(env, entry))
+				rows = append(rows, c.tableLockRow(env, entry))
 			}
 			return rows, err
 		},

@@ -42,10 +42,7 @@ func (c Cluster) advise(env *expr.Env, system *plan.System) ([]advisor.Advice, e
 	if err != nil {
 		return nil, err
 	}
-	onWall, err := c.wallClock(env)
-	if err != nil {
-		return nil, err
-	}
+	onWall := c.wallClock(env)
 	return advisor.Advise(advisor.Input{
 		Statements: reading.Statements,
 		Planner: plan.Input{

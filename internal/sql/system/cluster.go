@@ -31,10 +31,7 @@ func (c Cluster) nodesView() *plan.Source {
 			for _, record := range records { // in order of version
 				newest[record.Node] = record
 			}
-			onWall, err := c.wallClock(env)
-			if err != nil {
-				return nil, err
-			}
+			onWall := c.wallClock(env)
 			statuses, err := c.Placement.NodeStatuses(env.Context)
 			if err != nil {
 				return nil, err

@@ -12,7 +12,7 @@ import (
 // again. So do the advisory locks of a transaction. nextval may leave gaps. Every other has a lasting effect.
 var repeatable = []string{
 	"current_setting", "set_config", "set_limit", "pg_notify", "pg_sleep", "nextval", "currval", "lastval", "pg_blocking_pids", "pg_current_wal_lsn",
-	"ledgerline.layout", "ledgerline.shard_of", "ledgerline.timestamp_at", "ledgerline.wait_job",
+	"ledgerline.layout", "ledgerline.shard_of", "ledgerline.timestamp_at", "ledgerline.timeline_since", "ledgerline.wait_job",
 	"ledgerline.unaltered_through", "ledgerline.same_columns_since", "ledgerline.partial_commits_since",
 	"ledgerline.setbacks_since", "ledgerline.last_changes_since", "ledgerline.shape", "ledgerline.shapes_at", "ledgerline.has_backup",
 }

@@ -74,10 +74,7 @@ func (c Cluster) indexesView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			onWall, err := c.wallClock(env)
-			if err != nil {
-				return nil, err
-			}
+			onWall := c.wallClock(env)
 			for i, id := range ids {
 				t, index := schemaOf(env).IndexByID(id)
 				use, lastRead := uses[i], orNull(uses[i].LastRead, onWall)

@@ -20,6 +20,7 @@ func (c Cluster) jobsView() *plan.Source {
 			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz, profile text, pace text`),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			jobs, err := c.Jobs.List(env.Context)
+			onWall := c.wallClock(env)
 			for _, job := range jobs {
 				secondsLeft := datum.Null
 				if job.SecondsLeft >= 0 {
@@ -28,7 +29,7 @@ func (c Cluster) jobsView() *plan.Source {
 				rows = append(rows, row{
 					integer(job.ID), text(job.Statement), orNull(schemaOf(env).Label(sessionOf(env).Path(), catalog.Name{Namespace: job.Namespace, Local: job.IndexName}), text), text(job.Status), orNull(job.IndexState, text),
 					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, errorText),
-					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp), orNull(job.Profile, text), orNull(job.Pace, text),
+					orNull(job.StartedAt, onWall), orNull(job.FinishedAt, onWall), orNull(job.Profile, text), orNull(job.Pace, text),
 				})
 			}
 			return rows, err

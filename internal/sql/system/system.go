@@ -139,14 +139,8 @@ func orNull[T comparable](value T, convert func(T) datum.Datum) datum.Datum {
 	return convert(value)
 }
 
-// wallClock returns a function that shows cluster times as timestamptz. The two
-// clocks need not agree, so it converts by the distance from the current time.
-func (c Cluster) wallClock(env *expr.Env) (func(base.Timestamp) datum.Datum, error) {
-	hold, err := c.Leases.HoldCatalog(env.Context)
-	if err != nil {
-		return nil, err
-	}
-	defer hold.Release()
-	now := time.Now()
-	return func(t base.Timestamp) datum.Datum { return datum.NewTimestamp(now.Add(time.Duration(t - hold.Now))) }, nil
+// wallClock returns a function that shows cluster times as timestamptz.
+func (c Cluster) wallClock(env *expr.Env) func(base.Timestamp) datum.Datum {
+	timeline := c.Jobs.Clock.RecentTimeline(env.Context)
+	return func(t base.Timestamp) datum.Datum { return datum.NewTimestamp(timeline.TimeAt(t)) }
 }

@@ -2,7 +2,6 @@ package system
 
 import (
 	"context"
-	"time"
 
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/tablelock"
@@ -29,7 +28,7 @@ func (c Cluster) tableLocks(env *expr.Env) ([]tablelock.Entry, []tablelock.Wait)
 }
 
 // tableLockRow returns a row of pg_locks. A lock that is only due has a type of its own, since it blocks no reader or writer.
-func tableLockRow(env *expr.Env, entry tablelock.Entry) row {
+func (c Cluster) tableLockRow(env *expr.Env, entry tablelock.Entry) row {
 	null := datum.Null
 	kind, name, since := "relation", null, null
 	if entry.Kind.IsDue() {
@@ -46,7 +45,7 @@ func tableLockRow(env *expr.Env, entry tablelock.Entry) row {
 		}
 	}
 	if !entry.Granted {
-		since = datum.NewTimestamp(time.Unix(0, int64(entry.Began)))
+		since = c.wallClock(env)(entry.Began)
 	}
 	return row{
 		text(kind), integer(1), integer(entry.Table), null, null, null, null, null, null,

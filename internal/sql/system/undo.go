@@ -27,10 +27,7 @@ func (c Cluster) historyView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			onWall, err := c.wallClock(env)
-			if err != nil {
-				return nil, err
-			}
+			onWall := c.wallClock(env)
 			period := datum.NewInterval(datetime.Interval{Micros: policy.Period.Microseconds()})
 			return []row{{period, onWall(policy.From), datum.NewBool(policy.ShortOfSpace)}}, nil
 		},
@@ -53,22 +50,36 @@ func (c Cluster) undoFunctions() []*expr.Func {
 			if err != nil {
 				return datum.Null, err
 			}
-			rows, err := sessionOf(env).CopyAsOf(env.Context, args.At(0).Text(), at, args.At(2).Text())
-			return integer(rows), err
+			return copyAt(env, args, at)
 		}, datum.Text, datum.TimestampTZ, datum.Text),
+		volatileFunction("ledgerline.copy_at", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return copyAt(env, args, base.Timestamp(args.At(1).Int()))
+		}, datum.Text, datum.Int8, datum.Text),
+		volatileFunction("ledgerline.timeline_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			timeline, err := c.Jobs.Clock.Timeline(env.Context)
+			return asJSON(timeline.Since(base.Timestamp(args.At(0).Int())), err)
+		}, datum.Int8),
 	}
 }
 
-// timestampAt is the inverse of wallClock.
+func copyAt(env *expr.Env, args expr.Args, at base.Timestamp) (datum.Datum, error) {
+	rows, err := sessionOf(env).CopyAsOf(env.Context, args.At(0).Text(), at, args.At(2).Text())
+	return integer(rows), err
+}
+
+// timestampAt is the inverse of wallClock, but refuses to guess.
 func (c Cluster) timestampAt(env *expr.Env, moment datum.Datum) (base.Timestamp, error) {
-	hold, err := c.Leases.HoldCatalog(env.Context)
-	if err != nil {
-		return 0, err
-	}
-	defer hold.Release()
 	now, limit := datum.NewTimestamp(time.Now()).Int(), maxDistance.Microseconds()
 	if moment.Int() < now-limit || moment.Int() > now+limit {
 		return 0, pgerr.New(pgerr.InvalidParameterValue, "the time is too far from the present")
 	}
-	return hold.Now.Add(time.Duration(moment.Int()-now) * time.Microsecond), nil
+	timeline, err := c.Jobs.Clock.Timeline(env.Context)
+	if err != nil {
+		return 0, err
+	}
+	at, err := timeline.TimestampAt(moment.Time())
+	if err != nil {
+		return 0, pgerr.From(err).WithHint("Give a timestamp to ledgerline.copy_at or to SET TRANSACTION SNAPSHOT, and check the rows.")
+	}
+	return at, nil
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
@@ -23,11 +21,6 @@ type link struct {
 }
 
 func (l link) isIncrement() bool { return l.After != 0 }
-
-// timeOf returns the wall clock's time at a timestamp near the link's.
-func (l link) timeOf(timestamp int64) time.Time {
-	return l.TakenAt.Add(time.Duration(timestamp - l.Snapshot))
-}
 
 func filesOfLink(root place.Place, number int) place.Place {
 	if number == 0 {
@@ -62,10 +55,11 @@ func readChain(ctx context.Context, root place.Place) (c chain, err error) {
 
 // upTo returns the full backup and the increments that lead to a moment, and its timestamp. The empty moment is the latest.
 func (c chain) upTo(moment string) (needed chain, through int64, err error) {
-	timestampIn, err := parseMoment(moment, c[len(c)-1].Snapshot)
+	wanted, err := parseMoment(moment, c[len(c)-1].Snapshot)
 	if err != nil {
 		return nil, 0, err
 	}
+	timestampIn := wanted.timestampIn
 	for i, l := range c {
 		if !l.isIncrement() {
 			needed = nil
@@ -78,7 +72,7 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 		if through == l.Snapshot || l.isIncrement() && through < l.Snapshot && timestampIn(needed[0]) >= needed[0].Snapshot {
 			through = max(through, l.After)
 			if through < l.Snapshot {
-				if err := l.checkOneMoment(moment, timestampIn(needed[len(needed)-2]), through); err != nil {
+				if err := wanted.checkKnownIn(l, needed[len(needed)-2]); err != nil {
 					return nil, 0, err
 				}
 			}
@@ -87,26 +81,12 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 	}
 	for i, l := range c { // a cut is dated by the clock of a later run, which may have shifted since
 		if l.Cut && l.After < timestampIn(c[i-1]) && timestampIn(c[i-1]) <= l.Snapshot {
-			if err := l.checkOneMoment(moment, timestampIn(c[i-1]), timestampIn(l)); err != nil {
+			if err := wanted.checkKnownIn(l, c[i-1]); err != nil {
 				return nil, 0, err
 			}
 		}
 	}
 	return nil, 0, fmt.Errorf("the backup does not cover %s, but only %s", moment, strings.Join(c.periods(), ", and "))
-}
-
-// maxClockShift is how far the two ends of an increment may disagree about the wall clock.
-// That allows for drift. But a cold start shifts the time at once, and is allowed only the error of reading the two clocks.
-const maxClockShift, maxColdShift = 500 * time.Millisecond, 2 * time.Millisecond
-
-// checkOneMoment compares a time as counted from each end of an increment. The cluster's time leaps ahead when all
-// nodes restart, and a wall clock can be set. Nothing says whether that came before the moment or after it.
-func (l link) checkOneMoment(moment string, fromStart, fromEnd int64) error {
-	if shift := time.Duration(fromEnd - fromStart); shift.Abs() > maxClockShift || shift.Abs() > maxColdShift && fromEnd < l.ColdStart {
-		return fmt.Errorf("the cluster's time has shifted by %v against the wall clock between the backups around %s, as when all nodes restart; "+
-			"give --at %d if that time was before the shift, or --at %d if it was after", shift.Round(time.Millisecond), moment, fromStart, fromEnd)
-	}
-	return nil
 }
 
 // checkWholeAt refuses a timestamp at which the link may lack a table, or a part of a transaction.
@@ -123,27 +103,6 @@ func (l link) checkWholeAt(timestamp int64) error {
 	}
 	return nil
 }
-
-// farAhead is beyond the end of any chain, and overflows no timestamp.
-const farAhead = 50 * 365 * 24 * time.Hour
-
-// parseMoment reads a timestamp, or a time with its zone. The result gives the timestamp by a link's clock.
-func parseMoment(text string, latest int64) (func(link) int64, error) {
-	if text == "" {
-		return func(link) int64 { return latest }, nil
-	}
-	if timestamp, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return func(link) int64 { return timestamp }, nil
-	}
-	for _, zone := range []string{"Z07:00", "Z07", "Z0700", " Z07:00", " Z0700", " UTC"} {
-		if at, err := time.Parse(time.DateOnly+"T"+time.TimeOnly+zone, dateThenSpace.ReplaceAllString(text, "${1}T")); err == nil {
-			return func(l link) int64 { return l.Snapshot + int64(min(at.Sub(l.TakenAt), farAhead)) }, nil
-		}
-	}
-	return nil, fmt.Errorf("%q is no time with a zone, such as 2027-01-08T12:30:00Z or \"2027-01-08 13:30:00+01\", and no timestamp", text)
-}
-
-var dateThenSpace = regexp.MustCompile(`^([\d-]+) `)
 
 // periods describes the moments that can be restored.
 func (c chain) periods() (periods []string) {

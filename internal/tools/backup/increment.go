@@ -11,7 +11,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -101,6 +100,9 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if err := c.scan(ctx, "SELECT ledgerline.last_cold_start()", &m.ColdStart); err != nil {
 		return nil, false, err
 	}
+	if err := c.readTimeline(ctx, m); err != nil {
+		return nil, false, err
+	}
 	if m.Losses != last.Losses {
 		return nil, false, errLostWrites
 	}
@@ -148,7 +150,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	}
 	m.Parts = []part{{File: changesFile, contents: recorded.contents}}
 	if !whole {
-		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
+		m.TakenAt, m.Snapshot = m.timeOf(recorded.through), recorded.through
 		m.Definitions, m.Cut = withCountersOf(m.undoingSetbacks(c.definitionsAsOf(ctx, m), m.Snapshot), last.Definitions), true
 	}
 	if err := c.leaveRecord(ctx, m); err != nil {

@@ -27,6 +27,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -61,6 +62,8 @@ type manifest struct {
 	Marked bool `json:",omitempty"`
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
+	// Timeline says how the cluster's time has skipped and drifted during an increment. Those of format 6 have none.
+	Timeline []clock.Point `json:",omitempty"`
 	// Setbacks are those of sequences since the link before, the oldest first.
 	Setbacks []setback `json:",omitempty"`
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/tools/scrape"
 	"ledgerline/internal/tools/supervisor"
 )
@@ -29,6 +31,23 @@ func (n *Node) Restart() {
 	n.t.Helper()
 	n.Kill()
 	n.Start()
+	n.AwaitReady()
+}
+
+// StartWith starts a dead node with a fault switch that is on from the start, for this once.
+func (n *Node) StartWith(name string) {
+	n.t.Helper()
+	argv := n.Argv
+	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=" + name}, argv)
+	n.Start()
+	n.Argv = argv
+}
+
+// RestartWith is Restart with such a switch.
+func (n *Node) RestartWith(name string) {
+	n.t.Helper()
+	n.Kill()
+	n.StartWith(name)
 	n.AwaitReady()
 }
 
