@@ -11,7 +11,7 @@ The time quorum's new epoch had begun above the timestamp limit, so cluster time
 | `copy_as_of`, `timestamp_at`, the views of history, nodes and indexes | From the present | Wrong for all before it |
 | `restore --at` | From both ends of an increment | Refused, unless an epoch had skipped by under 500 ms |
 | The date of an increment that is cut | From a later run | Wrong |
-| The feed's commit times, `ledgerline.jobs`, `pg_locks`, what a job waits for | Cluster time read as Unix time | Ahead, until an outage uses that up |
+| The feed's commit times, `ledgerline.jobs`, `pg_locks`, the console, what a job waits for | Cluster time read as Unix time | Ahead, until an outage uses that up |
 
 **Options.**
 
@@ -29,7 +29,7 @@ An increment's manifest has its points, so a restore uses the same code. An olde
 **A standstill needs no refusal.** No commit is acknowledged while time stands still, so a moment in an outage has the commits from before it.
 
 **A skip is in etcd before its point.** A reader that finds a skip beyond the last point waits for the timekeeper, as a rule for milliseconds. To put the point in the skip's own write would not do: any node may begin an epoch, and the timekeeper steps only later.
-Times that are only shown use a timeline that is up to a minute old, and is renewed with each epoch and term.
+Times that are only shown use a timeline that is up to a minute old, and is renewed with each epoch and term. They err late by the clock's uncertainty, so that `timestamp_at` of a commit's time has that commit.
 
 **What is refused,** with 55000:
 

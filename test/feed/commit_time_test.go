@@ -10,7 +10,7 @@ func TestACommitHasItsTimeByTheWallClockThoughClusterTimeSkips(t *testing.T) {
 	n, conn := startOne(t)
 	conn.Do("CREATE TABLE t (id serial PRIMARY KEY)")
 	c := subscribe(t, conn, "timed", "FOR ALL TABLES")
-	const margin = time.Second
+	const margin = time.Minute // the skip is two hours
 	var periods [][2]time.Time
 	insert := func() {
 		before := time.Now()

@@ -44,5 +44,5 @@ func TestAMomentStaysTheSameWhenClusterTimeSkips(t *testing.T) {
 		}
 	}
 	expect(t, conn, "SELECT ledgerline.snapshot() / 1e9 - extract(epoch FROM now()) > 3600", "t")
-	expect(t, conn, "SELECT max(finished_at) < clock_timestamp() + '1 s' FROM ledgerline.jobs", "t")
+	expect(t, conn, "SELECT max(finished_at) < clock_timestamp() + '1 min' FROM ledgerline.jobs", "t")
 }

@@ -35,6 +35,8 @@ type Timeline struct {
 	Now    base.Timestamp
 	Wall   time.Time
 	Points []Point // the earliest first
+
+	uncertainty time.Duration // by which Now may be too late
 }
 
 const (

@@ -224,8 +224,8 @@ func (c *Clock) present() (Timeline, error) {
 	for try := 1; ; try++ {
 		wall := time.Now()
 		now, err := c.Now()
-		if err != nil || time.Since(wall) <= maxObservation || try == tries {
-			return Timeline{Now: now.Latest, Wall: wall}, err
+		if took := time.Since(wall); err != nil || took <= maxObservation || try == tries {
+			return Timeline{Now: now.Latest, Wall: wall, uncertainty: now.Latest.Sub(now.Earliest) + took}, err
 		}
 	}
 }
@@ -238,6 +238,7 @@ type recentTimeline struct {
 }
 
 // RecentTimeline is Timeline for times that are only shown. It seldom asks etcd, and does without if that fails.
+// It errs late, so that a Timeline finds at least the timestamp of a time that was shown.
 func (c *Clock) RecentTimeline(ctx context.Context) Timeline {
 	next := recentTimeline{epoch: c.view.Load().number, term: c.follower.Load().sample.term}
 	last := c.recent.Load()
@@ -247,6 +248,7 @@ func (c *Clock) RecentTimeline(ctx context.Context) Timeline {
 	loading, cancel := context.WithTimeout(ctx, recentTimeout)
 	defer cancel()
 	l, err := c.Timeline(loading)
+	l.Wall = l.Wall.Add(l.uncertainty + time.Microsecond) // SQL drops the nanoseconds
 	switch {
 	case err == nil:
 		next.Timeline, next.expires = l, time.Now().Add(recentLifetime)

@@ -32,7 +32,7 @@ var static embed.FS
 
 // queries are all that the page can ask.
 var queries = map[string]string{
-	"jobs":       "SELECT *, ledgerline.snapshot() / 1000000 AS now_ms FROM ledgerline.jobs ORDER BY finished_at DESC NULLS FIRST, id DESC LIMIT 300",
+	"jobs":       "SELECT *, now() AS now_ms FROM ledgerline.jobs ORDER BY finished_at DESC NULLS FIRST, id DESC LIMIT 300",
 	"job_shards": "SELECT * FROM ledgerline.job_shards",
 	"nodes":      "SELECT * FROM ledgerline.nodes ORDER BY id",
 	"shards":     "SELECT * FROM ledgerline.shards ORDER BY id",

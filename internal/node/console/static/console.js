@@ -58,7 +58,7 @@ function tiles() {
 function traffic() {
   const {sampled, live} = current('latency') ?? {};
   const marks = now => (current('jobs') ?? []).filter(job => job.index_name).map(job => {
-    const onChart = time => now - (job.now_ms - time) / 1000; // jobs have cluster time, which is not quite the wall clock's
+    const onChart = time => now - (job.now_ms - time) / 1000; // the node's wall clock may differ from the chart's
     return {from: onChart(job.started_at), to: onChart(job.finished_at ?? job.now_ms), label: `${isBuild(job) ? 'Building' : 'Changing'} ${job.index_name}`};
   });
   const width = document.querySelector('.chart')?.clientWidth || 1200;
