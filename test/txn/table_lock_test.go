@@ -181,7 +181,7 @@ func blockedSession(c *testcluster.Cluster, i int) *session {
 		// pg_locks also has a request for a table that has yet to reach its queue.
 		waits := int64(c.Nodes[i].Point("tablelock.wait").Hits()) +
 			observer.Int("select count(*) from pg_locks where not granted and locktype in ('tuple', 'advisory')")
-		for _, began := range observer.Rows("select (extract(epoch from waitstart) * 1e9)::bigint from pg_locks where waitstart is not null") {
+		for _, began := range observer.Rows("select ledgerline.timestamp_at(waitstart) from pg_locks where waitstart is not null") {
 			// A statement waits until its snapshot is in the past on every node.
 			_ = observer.Try("begin isolation level repeatable read; set transaction snapshot '" + began + "'; select 1") // or it is too old
 			observer.Do("rollback")

@@ -33,10 +33,8 @@ func awaitTooOld(t *testing.T, conn *testcluster.Conn, read string) {
 }
 
 // moment returns an expression for a time that is well apart from the statements before and after.
-// It counts back in cluster time, whose distance from the wall clock may change with a restart.
 func moment(conn *testcluster.Conn) string {
-	middle := conn.Int("SELECT ledgerline.snapshot() + 500000000 FROM pg_sleep(1)")
-	return fmt.Sprintf("now() - (ledgerline.timestamp_at(now()) - %d) / 1000 * interval '1 us'", middle)
+	return conn.Text("SELECT format('timestamptz %L', now() + '0.5 s') FROM pg_sleep(1)")
 }
 
 func TestATableIsReadAsItWasBeforeAnyChange(t *testing.T) {
