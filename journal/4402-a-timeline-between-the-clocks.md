@@ -22,7 +22,7 @@ The time quorum's new epoch had begun above the timestamp limit, so cluster time
 - **The timekeeper records its wall clock, and all go by that.** Then one machine with a wrong clock spoils the answers of all, where counting back was right.
 - **The timekeeper records how far cluster time is from real time, and a node counts back in real time from its own wall clock.** Chosen.
 
-**The rule.** `clock.Timeline` is the only conversion. The timekeeper writes a point after each skip, whose length it takes from the wall clock. Between skips it trusts no wall clock: it measures only the drift of the raw clock against the monotonic one, which NTP steers.
+**The rule.** Package `timeline` has the only conversion. The timekeeper writes a point after each skip, whose length it takes from the wall clock. Between skips it trusts no wall clock: it measures only the drift of the raw clock against the monotonic one, which NTP steers.
 That matters too, since 20 ppm are 12 s in a week's retention. A point for drift comes at most every 15 minutes, unless that is over 250 ms, and a thousand are kept.
 An increment's manifest has its points, so a restore uses the same code. An older manifest has none, and is refused as before.
 

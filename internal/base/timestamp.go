@@ -16,7 +16,7 @@ func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d) }
 // Sub returns how long after earlier t is.
 func (t Timestamp) Sub(earlier Timestamp) time.Duration { return time.Duration(t - earlier) }
 
-// Stored returns t as the records of jobs have it. That is no time by the wall clock: clock.Timeline gives those.
+// Stored returns t as the records of jobs have it. That is no time by the wall clock: package timeline gives those.
 func (t Timestamp) Stored() time.Time { return time.Unix(0, int64(t)) }
 
 // StoredTimestamp is the inverse of Stored. The zero time gives 0.

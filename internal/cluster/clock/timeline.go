@@ -1,119 +1,267 @@
 package clock
 
 import (
-	"sort"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/base/timeline"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control"
 )
 
-// This file has every conversion between cluster time and the wall clock.
-//
-// Cluster time drifts, skips ahead, and stands still while the cluster is down. So the timekeeper records, at each such
-// change, how far it is from real time (timeline_record.go). A node then counts back from its own wall clock in real
-// time. No two wall clocks need agree for that, except across a skip, whose length only they can tell.
-
-// A Point says how cluster time stood at one moment. Points are stored in etcd and in backups.
-type Point struct {
-	At base.Timestamp
-	// Behind is what must be added to cluster time, from At on, for a scale that runs with real time.
-	Behind time.Duration
-	// Set is how far the timekeeper's wall clock is ahead of that scale. It changes if a wall clock is set.
-	Set time.Duration `json:",omitempty"`
-	// Skip says that cluster time has skipped to At. Otherwise it has drifted evenly since the point before.
-	Skip bool `json:",omitempty"`
-	// LostAfter, if not 0, begins a stretch up to At that has no record, as when the timekeeper died just after a skip.
-	LostAfter base.Timestamp `json:",omitempty"`
-}
-
-func (p Point) real() base.Timestamp { return p.At.Add(p.Behind) }
-
-// A Timeline converts between cluster time and one machine's wall clock. Without points, the two run alike.
-type Timeline struct {
-	// Now and Wall are one moment, by both clocks.
-	Now    base.Timestamp
-	Wall   time.Time
-	Points []Point // the earliest first
-
-	uncertainty time.Duration // by which Now may be too late
-}
+// The timekeeper records the points of the Timeline in etcd, from wire.V7 on. A skip is in etcd before anyone uses the
+// time after it, and its point follows a moment later. So a reader that finds a skip beyond the last point waits.
 
 const (
-	// maxDistance bounds how far from Wall a time is taken to be, so that no timestamp overflows.
-	maxDistance = 100 * 365 * 24 * time.Hour
-	// maxSet is how far wall clocks may have been set, or may differ, before a time by them has two meanings.
-	maxSet = time.Second
+	// pointPrefix is followed by a point's timestamp. The value is its JSON.
+	pointPrefix = "clock/points/"
+	// maxPoints is how many are kept. With one in driftInterval, they cover more than the longest retention.
+	maxPoints = 1000
+	// A wall clock that is set by minChange gets a point. So does that much drift, once driftInterval has passed since
+	// the last point, and urgentDrift at once.
+	minChange, urgentDrift = 2 * time.Millisecond, 250 * time.Millisecond
+	driftInterval          = 15 * time.Minute
+	// observeInterval is how often the timekeeper compares its clocks, and maxObservation how long that may take.
+	observeInterval, maxObservation = time.Second, time.Millisecond
+	// recentLifetime is how long RecentTimeline uses a timeline, and recentTimeout how long it waits for one.
+	recentLifetime, recentTimeout = time.Minute, 2 * time.Second
 )
 
-// around returns the last point that is not after a moment, and the next one if there is any. Before the first point,
-// cluster time is taken to have run with real time.
-func (l Timeline) around(isAfter func(Point) bool) (last Point, next *Point) {
-	i := sort.Search(len(l.Points), func(i int) bool { return isAfter(l.Points[i]) })
-	if i < len(l.Points) {
-		next = &l.Points[i]
+func pointKey(at base.Timestamp) string { return fmt.Sprintf("%s%019d", pointPrefix, at) }
+
+func loadPoints(ctx context.Context, kv clientv3.KV) ([]timeline.Point, error) {
+	reply, err := kv.Get(ctx, pointPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
 	}
-	if i > 0 {
-		return l.Points[i-1], next
+	points := make([]timeline.Point, len(reply.Kvs))
+	for i, stored := range reply.Kvs {
+		if err := json.Unmarshal(stored.Value, &points[i]); err != nil {
+			return nil, fmt.Errorf("etcd key %s: %w", stored.Key, err)
+		}
 	}
-	if next != nil {
-		last.Behind, last.Set = next.Behind, next.Set
-	}
-	return last, next
+	return points, nil
 }
 
-// drift returns the share of the drift between two points that falls to a part of the way.
-func drift(last, next Point, part, whole time.Duration) time.Duration {
-	return time.Duration(float64(next.Behind-last.Behind) * float64(part) / float64(whole))
-}
+// landing returns the first timestamp after a skip. That of a new epoch is its start, which is one below the skip's end.
+func (s skip) landing() base.Timestamp { return s.to - 1 }
 
-// realAt returns a timestamp on the scale of real time, and the point that governs it.
-func (l Timeline) realAt(t base.Timestamp) (base.Timestamp, Point) {
-	last, next := l.around(func(p Point) bool { return p.At > t })
-	if next == nil || next.Skip {
-		return t.Add(last.Behind), last
+// after returns the skips that land after the last of some points.
+func (skips Skips) after(points []timeline.Point) Skips {
+	for len(points) > 0 && len(skips) > 0 && skips[0].landing() <= points[len(points)-1].At {
+		skips = skips[1:]
 	}
-	return t.Add(last.Behind + drift(last, *next, t.Sub(last.At), next.At.Sub(last.At))), last
+	return skips
 }
 
-// TimeAt returns what the wall clock showed at a timestamp. Where that is not known, it is an estimate.
-func (l Timeline) TimeAt(t base.Timestamp) time.Time {
-	then, _ := l.realAt(t)
-	if _, next := l.around(func(p Point) bool { return p.At > t }); next != nil {
-		then = min(then, next.real()) // for a timestamp that was skipped
+// An observation is one moment by the timekeeper's clocks.
+type observation struct {
+	at   base.Timestamp
+	wall time.Time // with its reading of the monotonic clock, which NTP steers and nobody sets
+	raw  rawtime.Instant
+}
+
+// pointAfter returns the point that an observation calls for, if any. drifted is how far real time has gained on the
+// raw clock since the last point. Without a skip nothing else has changed Behind, whatever the wall clock says.
+func pointAfter(points []timeline.Point, skips Skips, o observation, drifted time.Duration) (_ timeline.Point, due bool) {
+	wallLead := base.Timestamp(o.wall.UnixNano()).Sub(o.at)
+	skips = skips.after(points)
+	if len(points) == 0 {
+		return firstPoint(skips, o.at, wallLead), true
 	}
-	now, _ := l.realAt(l.Now)
-	return l.Wall.Add(then.Sub(now))
+	last := points[len(points)-1]
+	if len(skips) == 0 {
+		p := timeline.Point{At: o.at, Behind: last.Behind + drifted, Set: wallLead - last.Behind - drifted}
+		hasDrifted := drifted.Abs() > urgentDrift || drifted.Abs() > minChange && p.At.Sub(last.At) > driftInterval
+		return p, p.At > last.At && p.Real() > last.Real() && (hasDrifted || (p.Set-last.Set).Abs() > minChange)
+	}
+	p := timeline.Point{At: skips[len(skips)-1].landing(), Skip: true}
+	// The skip cannot have ended before it began. If the wall clock says so, that has been set back.
+	began := max(skips[0].from, last.At+1)
+	p.Behind = max(wallLead-last.Set, last.Behind-p.At.Sub(began))
+	p.Set = wallLead - p.Behind
+	for i := 1; i < len(skips); i++ {
+		if skips[i].from >= skips[i-1].landing() { // time has run between the two. Skips that overlap are one.
+			p.LostAfter = began
+		}
+	}
+	return p, true
 }
 
-// TimestampAt returns the timestamp that has just the commits from before a time. A time at which the cluster was down
-// has those from before the outage. If the timestamp cannot be known, it returns an estimate and the error 55000.
-func (l Timeline) TimestampAt(moment time.Time) (base.Timestamp, error) {
-	now, present := l.realAt(l.Now)
-	real := now.Add(min(max(moment.Sub(l.Wall), -maxDistance), maxDistance))
-	last, next := l.around(func(p Point) bool { return p.real() > real })
-	t := real.Add(-last.Behind)
+// firstPoint returns that of a cluster which has none. Nothing says how long its earlier skips were.
+func firstPoint(skips Skips, now base.Timestamp, wallLead time.Duration) timeline.Point {
+	if len(skips) == 0 {
+		return timeline.Point{At: now, Behind: wallLead}
+	}
+	return timeline.Point{At: skips[len(skips)-1].landing(), Behind: wallLead, Skip: true, LostAfter: 1}
+}
+
+// A recorder is the timekeeper's task of keeping the points, for one term.
+type recorder struct {
+	clock  *Clock
+	term   control.Term
+	points []timeline.Point // nil until they are loaded
+	since  observation      // from which drift counts
+}
+
+func (c *Clock) recordPoints(ctx context.Context, term control.Term) {
+	r := recorder{clock: c, term: term}
+	for {
+		pause, replaced := observeInterval, c.view.Load().replaced
+		if err := r.review(ctx); err != nil {
+			slog.Debug("could not compare cluster time with the wall clock", "error", err)
+			pause = retryInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-replaced:
+		case <-time.After(pause):
+		}
+	}
+}
+
+var errUnsettled = errors.New("the time is not settled")
+
+func (r *recorder) review(ctx context.Context) (err error) {
+	c := r.clock
+	if c.plane.Version() < wire.V7 {
+		return nil
+	}
+	if r.points == nil {
+		r.points, err = loadPoints(ctx, c.plane)
+		if err != nil {
+			return err
+		}
+	}
+	o, ok := c.observe()
+	if !ok {
+		return errUnsettled
+	}
+	if r.since.at == 0 {
+		r.since = o
+	}
+	skips, err := LoadSkips(ctx, c.plane) // after the observation, so that none is missing
+	if err != nil {
+		return err
+	}
+	if len(skips) > 0 && skips[len(skips)-1].landing() > o.at {
+		return errUnsettled // the timekeeper is yet to step
+	}
+	p, due := pointAfter(r.points, skips, o, o.wall.Sub(r.since.wall)-o.raw.Sub(r.since.raw))
+	if !due {
+		return nil
+	}
+	points := append(r.points, p)
+	points = points[max(len(points)-maxPoints, 0):]
+	value, _ := json.Marshal(p) // it has only numbers
+	r.points = nil              // a write that fails may have been applied
+	reply, err := c.plane.Txn(ctx).If(r.term.Guard()).Then(
+		clientv3.OpPut(pointKey(p.At), string(value)),
+		clientv3.OpDelete(pointPrefix, clientv3.WithRange(pointKey(points[0].At))),
+	).Commit()
+	if err == nil && reply.Succeeded {
+		r.points, r.since = points, o
+	}
+	return err
+}
+
+// observe fails if this node does not answer as the timekeeper, or is held up between its clocks.
+func (c *Clock) observe() (o observation, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	o.raw, o.wall = rawtime.Now(), time.Now()
+	r := c.readAsTimekeeper()
+	o.at = r.Latest
+	return o, r.term != 0 && rawtime.Now().Sub(o.raw) <= maxObservation
+}
+
+// Timeline returns that of this node's wall clock, with every skip so far. It may wait for the timekeeper.
+func (c *Clock) Timeline(ctx context.Context) (timeline.Timeline, error) {
+	for began := time.Now(); ; {
+		l, err := c.loadTimeline(ctx)
+		if !errors.Is(err, ErrNoTime) || time.Since(began) > noTimeTimeout {
+			return l, err
+		}
+		if !async.Sleep(ctx, retryInterval) {
+			return l, context.Cause(ctx)
+		}
+	}
+}
+
+// loadTimeline returns ErrNoTime if the node's time has skipped, and that has no point yet.
+func (c *Clock) loadTimeline(ctx context.Context) (l timeline.Timeline, err error) {
+	l, err = c.present()
+	if err != nil {
+		return l, err
+	}
+	skips, err := LoadSkips(ctx, c.plane)
+	if err == nil {
+		l.Points, err = loadPoints(ctx, c.plane)
+	}
+	skips = skips.after(l.Points)
 	switch {
-	case next == nil:
-	case !next.Skip:
-		t = t.Add(-drift(last, *next, real.Sub(last.real()), next.real().Sub(last.real())))
-	case next.LostAfter != 0 && t > next.LostAfter:
-		return min(t, next.At-1), pgerr.New(pgerr.NotInPrerequisiteState,
-			"it is not known how the cluster's time stood at that moment: it skipped, at the latest by %s, to the timestamp %d",
-			l.TimeAt(next.At).UTC().Format(time.RFC3339Nano), next.At)
-	default:
-		t = min(t, next.At-1)
+	case err != nil || len(skips) == 0:
+		return l, err
+	case len(l.Points) > 0, skips[len(skips)-1].landing() > l.Now:
+		return l, ErrNoTime
 	}
-	if set := present.Set - last.Set; set.Abs() > maxSet {
-		return t, pgerr.New(pgerr.NotInPrerequisiteState,
-			"a wall clock has been set by %v since that moment, which is the timestamp %d by the clock as it is, and about %d as it was",
-			set.Round(time.Millisecond), t, t.Add(set))
-	}
-	return t, nil
+	l.Points = []timeline.Point{firstPoint(skips, l.Now, 0)} // as during an upgrade
+	return l, nil
 }
 
-// Since returns the points that the timestamps from some one on need.
-func (l Timeline) Since(t base.Timestamp) []Point {
-	after := sort.Search(len(l.Points), func(i int) bool { return l.Points[i].At > t })
-	return l.Points[max(after-1, 0):]
+// present returns a timeline without points. It reads the clocks again if it is held up between them.
+func (c *Clock) present() (timeline.Timeline, error) {
+	const tries = 10
+	for try := 1; ; try++ {
+		wall := time.Now()
+		now, err := c.Now()
+		if took := time.Since(wall); err != nil || took <= maxObservation || try == tries {
+			return timeline.Timeline{Now: now.Latest, Wall: wall, Uncertainty: now.Latest.Sub(now.Earliest) + took}, err
+		}
+	}
+}
+
+// A recentTimeline was loaded in an epoch and a term. Cluster time skips only with a new one of those.
+type recentTimeline struct {
+	timeline.Timeline
+	epoch, term uint64
+	expires     time.Time
+}
+
+// RecentTimeline is Timeline for times that are only shown. It seldom asks etcd, and does without if that fails.
+// It errs late, so that a Timeline finds at least the timestamp of a time that was shown.
+func (c *Clock) RecentTimeline(ctx context.Context) timeline.Timeline {
+	next := recentTimeline{epoch: c.view.Load().number, term: c.follower.Load().sample.term}
+	last := c.recent.Load()
+	if last != nil && last.epoch == next.epoch && last.term == next.term && time.Now().Before(last.expires) {
+		return last.Timeline
+	}
+	loading, cancel := context.WithTimeout(ctx, recentTimeout)
+	defer cancel()
+	l, err := c.Timeline(loading)
+	l.Wall = l.Wall.Add(l.Uncertainty + time.Microsecond) // SQL drops the nanoseconds
+	switch {
+	case err == nil:
+		next.Timeline, next.expires = l, time.Now().Add(recentLifetime)
+	case last != nil:
+		next.Timeline, next.expires = last.Timeline, time.Now().Add(noTimeTimeout)
+	case l.Now != 0:
+		next.Timeline, next.expires = timeline.Timeline{Now: l.Now, Wall: l.Wall}, time.Now().Add(noTimeTimeout)
+	default:
+		return timeline.Timeline{Wall: time.Unix(0, 0)} // cluster time begins as Unix time
+	}
+	if ctx.Err() == nil {
+		c.recent.Store(&next)
+	}
+	return next.Timeline
 }

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/timeline"
 )
 
 // A past is a cluster's history, with the points that its timekeepers have recorded.
@@ -14,7 +15,7 @@ type past struct {
 	now     base.Timestamp
 	wall    time.Time
 	skips   Skips
-	points  []Point
+	points  []timeline.Point
 	drifted time.Duration
 }
 
@@ -41,13 +42,15 @@ func (p *past) skip(by, outage time.Duration) {
 	p.now, p.wall = p.now.Add(by), p.wall.Add(outage)
 }
 
-func (p *past) timeline() Timeline { return Timeline{p.now, p.wall, p.points} }
+func (p *past) timeline() timeline.Timeline {
+	return timeline.Timeline{Now: p.now, Wall: p.wall, Points: p.points}
+}
 
 func TestATimelineFindsEveryMomentAcrossSkipsOutagesAndDrift(t *testing.T) {
 	const tolerance = 2 * driftInterval / 20000 // the drift before a skip, and that since the last point
 	for seed := range uint64(20) {
 		random, p := rand.New(rand.NewPCG(seed, 0)), newPast()
-		var moments []Timeline
+		var moments []timeline.Timeline
 		for range 5000 {
 			p.run(time.Minute)
 			moments = append(moments, p.timeline())

@@ -27,7 +27,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/base/timeline"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -63,7 +63,7 @@ type manifest struct {
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
 	// Timeline says how the cluster's time has skipped and drifted during an increment. Those of format 6 have none.
-	Timeline []clock.Point `json:",omitempty"`
+	Timeline []timeline.Point `json:",omitempty"`
 	// Setbacks are those of sequences since the link before, the oldest first.
 	Setbacks []setback `json:",omitempty"`
 }

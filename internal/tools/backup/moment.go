@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/base/timeline"
 )
 
 // This file finds the timestamp of the time that a restore is asked for.
@@ -23,8 +23,8 @@ func (c *cluster) readTimeline(ctx context.Context, m *manifest) error {
 }
 
 // timeline converts the times around the manifest's snapshot.
-func (m *manifest) timeline() clock.Timeline {
-	return clock.Timeline{Now: base.Timestamp(m.Snapshot), Wall: m.TakenAt, Points: m.Timeline}
+func (m *manifest) timeline() timeline.Timeline {
+	return timeline.Timeline{Now: base.Timestamp(m.Snapshot), Wall: m.TakenAt, Points: m.Timeline}
 }
 
 // timeOf returns the wall clock's time at a timestamp near the manifest's.
