@@ -28,12 +28,15 @@ An increment's manifest has its points, so a restore uses the same code. An olde
 
 **A standstill needs no refusal.** No commit is acknowledged while time stands still, so a moment in an outage has the commits from before it.
 
-**A skip is in etcd before its point.** A reader that finds a skip beyond the last point waits for the timekeeper, as a rule for milliseconds. To put the point in the skip's own write would not do: any node may begin an epoch, and the timekeeper steps only later.
+**What failed.** At first one task wrote every point, 100 ms after a term had begun. In a soak, a node committed and was killed sooner, so its commit had no point, and the feed dated it two hours early.
+A cold start now writes its point with its first timestamp limit, before anyone has the time.
+
+**An epoch's skip is in etcd before its point.** A reader that finds a skip beyond the last point waits for the timekeeper, as a rule for milliseconds. To put the point in the skip's own write would not do: any node may begin an epoch, and the timekeeper steps only later.
 Times that are only shown use a timeline that is up to a minute old, and is renewed with each epoch and term. They err late by the clock's uncertainty, so that `timestamp_at` of a commit's time has that commit.
 
 **What is refused,** with 55000:
 
-- a moment between two skips, if the timekeeper died before it recorded the first;
+- a moment between two skips, if the first was an epoch's and the timekeeper died before it recorded that;
 - a moment before a skip that is older than the first point, as in an upgrade;
 - a moment since which the timekeeper's wall clock has been set by over a second, or the role has moved to a machine whose clock differs so much. Nothing says by which clock the user means it.
 

@@ -93,6 +93,10 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	if err != nil {
 		return
 	}
+	firstWrites := skipped.recordColdStart()
+	if stored == 0 || skipped.to != 0 {
+		firstWrites = append(firstWrites, c.coldStartPoint(ctx, k, skipped)...)
+	}
 	o := &timekeeperTerm{timekeeper: k, term: term, resign: resign, suspensions: suspensions, stepped: make(chan struct{}, 1)}
 	c.setTimekeeperTerm(o)
 	defer c.setTimekeeperTerm(nil)
@@ -112,7 +116,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 		c.mu.Lock()
 		stored = max(stored, o.nextLimit(rawtime.Now()))
 		c.mu.Unlock()
-		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(append(skipped.recordColdStart(), raiseLimit(stored))...).Commit()
+		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(append(firstWrites, raiseLimit(stored))...).Commit()
 		if err != nil {
 			pause = retryInterval
 			continue
@@ -121,7 +125,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 			return
 		}
 		c.mu.Lock()
-		o.limit, skipped = stored, skip{}
+		o.limit, firstWrites = stored, nil
 		c.mu.Unlock()
 		signal(c.probeNow)
 		pause = limitInterval - time.Since(sent) // the headroom counts from then too

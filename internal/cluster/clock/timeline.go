@@ -19,7 +19,8 @@ import (
 )
 
 // The timekeeper records the points of the Timeline in etcd, from wire.V7 on. A skip is in etcd before anyone uses the
-// time after it, and its point follows a moment later. So a reader that finds a skip beyond the last point waits.
+// time after it. A cold start's point is too, but a new epoch's follows a moment later.
+// So a reader that finds a skip beyond the last point waits.
 
 const (
 	// pointPrefix is followed by a point's timestamp. The value is its JSON.
@@ -32,6 +33,8 @@ const (
 	driftInterval          = 15 * time.Minute
 	// observeInterval is how often the timekeeper compares its clocks, and maxObservation how long that may take.
 	observeInterval, maxObservation = time.Second, time.Millisecond
+	// maxTries is how often the clocks are read, by a node that keeps being held up between them.
+	maxTries = 10
 	// recentLifetime is how long RecentTimeline uses a timeline, and recentTimeout how long it waits for one.
 	recentLifetime, recentTimeout = time.Minute, 2 * time.Second
 )
@@ -105,6 +108,44 @@ func firstPoint(skips Skips, now base.Timestamp, wallLead time.Duration) timelin
 	return timeline.Point{At: skips[len(skips)-1].landing(), Behind: wallLead, Skip: true, LostAfter: 1}
 }
 
+// addPoint returns the points that are kept with a new one, and the writes that store them.
+func addPoint(points []timeline.Point, p timeline.Point) ([]timeline.Point, []clientv3.Op) {
+	points = append(points[max(len(points)+1-maxPoints, 0):], p)
+	value, _ := json.Marshal(p) // it has only numbers
+	return points, []clientv3.Op{
+		clientv3.OpPut(pointKey(p.At), string(value)),
+		clientv3.OpDelete(pointPrefix, clientv3.WithRange(pointKey(points[0].At))),
+	}
+}
+
+// coldStartPoint returns the writes of the point for a cold start. They go with the term's first limit, so that no
+// commit is left without a point however soon the timekeeper dies. If they cannot be made, the recorder catches up.
+func (c *Clock) coldStartPoint(ctx context.Context, k timekeeper, skipped skip) []clientv3.Op {
+	if c.plane.Version() < wire.V7 {
+		return nil
+	}
+	skips, err := LoadSkips(ctx, c.plane)
+	if err != nil {
+		return nil
+	}
+	points, err := loadPoints(ctx, c.plane)
+	if err != nil {
+		return nil
+	}
+	if skipped.to != 0 {
+		skips = append(skips, skipped)
+	}
+	for range maxTries {
+		o := observation{raw: rawtime.Now(), wall: time.Now()}
+		o.at = k.time(o.raw)
+		if p, due := pointAfter(points, skips, o, 0); due && rawtime.Now().Sub(o.raw) <= maxObservation {
+			_, writes := addPoint(points, p)
+			return writes
+		}
+	}
+	return nil
+}
+
 // A recorder is the timekeeper's task of keeping the points, for one term.
 type recorder struct {
 	clock  *Clock
@@ -137,15 +178,15 @@ func (r *recorder) review(ctx context.Context) (err error) {
 	if c.plane.Version() < wire.V7 {
 		return nil
 	}
+	o, ok := c.observe()
+	if !ok {
+		return errUnsettled
+	}
 	if r.points == nil {
 		r.points, err = loadPoints(ctx, c.plane)
 		if err != nil {
 			return err
 		}
-	}
-	o, ok := c.observe()
-	if !ok {
-		return errUnsettled
 	}
 	if r.since.at == 0 {
 		r.since = o
@@ -161,14 +202,9 @@ func (r *recorder) review(ctx context.Context) (err error) {
 	if !due {
 		return nil
 	}
-	points := append(r.points, p)
-	points = points[max(len(points)-maxPoints, 0):]
-	value, _ := json.Marshal(p) // it has only numbers
-	r.points = nil              // a write that fails may have been applied
-	reply, err := c.plane.Txn(ctx).If(r.term.Guard()).Then(
-		clientv3.OpPut(pointKey(p.At), string(value)),
-		clientv3.OpDelete(pointPrefix, clientv3.WithRange(pointKey(points[0].At))),
-	).Commit()
+	points, writes := addPoint(r.points, p)
+	r.points = nil // a write that fails may have been applied
+	reply, err := c.plane.Txn(ctx).If(r.term.Guard()).Then(writes...).Commit()
 	if err == nil && reply.Succeeded {
 		r.points, r.since = points, o
 	}
@@ -221,11 +257,10 @@ func (c *Clock) loadTimeline(ctx context.Context) (l timeline.Timeline, err erro
 
 // present returns a timeline without points. It reads the clocks again if it is held up between them.
 func (c *Clock) present() (timeline.Timeline, error) {
-	const tries = 10
 	for try := 1; ; try++ {
 		wall := time.Now()
 		now, err := c.Now()
-		if took := time.Since(wall); err != nil || took <= maxObservation || try == tries {
+		if took := time.Since(wall); err != nil || took <= maxObservation || try == maxTries {
 			return timeline.Timeline{Now: now.Latest, Wall: wall, Uncertainty: now.Latest.Sub(now.Earliest) + took}, err
 		}
 	}
