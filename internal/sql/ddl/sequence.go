@@ -19,7 +19,7 @@ func (c *Context) createSequence(s *pg.CreateSeqStmt) error {
 	if err := cmp.Or(err, c.Schema().CheckFree(name)); err != nil {
 		return c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
 	}
-	sequence := &catalog.Sequence{ID: catalog.SequenceID(c.Edit.NewID()), Kind: datum.Int8}
+	sequence := &catalog.Sequence{ID: catalog.SequenceID(c.Edit.NewID()), Kind: datum.Int8, Granted: c.newSequenceACL(name.Namespace)}
 	if err := c.setSequenceOptions(sequence, s.Options); err != nil {
 		return err
 	}
@@ -32,8 +32,8 @@ func (c *Context) createSequence(s *pg.CreateSeqStmt) error {
 }
 
 // identitySequence returns the sequence of a new identity column.
-func (c *Context) identitySequence(t datum.Type, options []*pg.Node) (*catalog.Sequence, error) {
-	sequence := &catalog.Sequence{Kind: t.Kind}
+func (c *Context) identitySequence(namespace catalog.TableID, t datum.Type, options []*pg.Node) (*catalog.Sequence, error) {
+	sequence := &catalog.Sequence{Kind: t.Kind, Granted: c.newSequenceACL(namespace)}
 	if option := optionNamed(options, "sequence_name"); option != nil {
 		sequence.Name = bind.RelationName(option.Arg.GetList().Items).Relname
 	}
@@ -174,7 +174,7 @@ func (c *Context) alterSequence(s *pg.AlterSeqStmt) error {
 		return c.skipIf(s.MissingOk, pgerr.UndefinedTable, err)
 	}
 	if len(s.Options) > 1 || optionNamed(s.Options, "owned_by") == nil {
-		altered, err := c.alteredSequence(found.Record, found.Sequence, s.Options)
+		altered, err := c.alteredSequence(found.Sequence, s.Options)
 		if err != nil {
 			return err
 		}
@@ -183,8 +183,8 @@ func (c *Context) alterSequence(s *pg.AlterSeqStmt) error {
 	return c.setOwner(found.FullName(), s.Options)
 }
 
-// alteredSequence returns a copy of a sequence with other options. It is stored in the record.
-func (c *Context) alteredSequence(record *catalog.Table, old *catalog.Sequence, options []*pg.Node) (*catalog.Sequence, error) {
+// alteredSequence returns a copy of a sequence with other options.
+func (c *Context) alteredSequence(old *catalog.Sequence, options []*pg.Node) (*catalog.Sequence, error) {
 	sequence := *old
 	if err := c.setSequenceOptions(&sequence, options); err != nil || sequence.ID != old.ID {
 		return &sequence, err
@@ -192,10 +192,6 @@ func (c *Context) alteredSequence(record *catalog.Table, old *catalog.Sequence, 
 	last, err := c.Sequences.Release(c.Env.Context, old)
 	if least, greatest := sequence.Limits(); err == nil && (last < least || last > greatest) {
 		err = invalidSequence("the sequence's last value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)", last, least, greatest)
-	}
-	turns := sequence.Cycle && !old.Cycle || sequence.Increment > 0 != (old.Increment > 0)
-	if err == nil && turns && !c.Schema().IsTemporary(record.Namespace) {
-		err = c.RecordTurn(c.Env, c.Sequences, old)
 	}
 	return &sequence, err
 }
@@ -325,7 +321,7 @@ func (c *Context) withSequences(value *expr.Expr) (_ *expr.Expr, err error) {
 			return nil
 		}
 		c.Edit.Touch(found.Record.ID)
-		err = c.User.CheckSequence(c.Schema(), found)
+		err = c.User.CheckSequence(c.Schema(), found, catalog.Usage|catalog.Update)
 		return catalog.NextValue(found.FullName())
 	})
 	return value, err
