@@ -183,6 +183,7 @@ This page is generated. [README.md](README.md) says how.
 | [1940](1940-advance-a-snapshot-at-its-first-read.md) | Let a query's first read advance its snapshot | current |
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | current |
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
+| [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
 
 ## Transactions, isolation and locks
 

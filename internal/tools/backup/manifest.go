@@ -27,6 +27,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"ledgerline/internal/base/timeline"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -62,6 +63,8 @@ type manifest struct {
 	Marked bool `json:",omitempty"`
 	// ColdStart is the timestamp at which the cluster's time had last started anew, when an increment was taken.
 	ColdStart int64 `json:",omitempty"`
+	// Timeline says how the cluster's time has skipped and drifted during an increment. Those of format 6 have none.
+	Timeline []timeline.Point `json:",omitempty"`
 	// Recorded says that the cluster had reached format version 7 before the snapshot. From then on it keeps every former
 	// definition and counter, and its sequences have privileges.
 	Recorded bool `json:",omitempty"`
