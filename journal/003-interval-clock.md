@@ -1,6 +1,6 @@
 # Take timestamps from a TrueTime-style interval clock
 
-Status: current.
+Status: superseded in part: since [1710](1710-a-fixed-quorum-of-registers.md), a quorum confirms the time, and clocks decide only how long things take.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A write waits for about a second at most in the last round
 
-Status: current. The shorter wait remains, and some wait must.
+Status: superseded in part by [2762](2762-a-write-leaves-a-doubt.md). The shorter wait remains, and some wait must.
 
 **How it showed.** In the last round of a unique build, one insert was prepared and its outcome held back. Another of the same value waited for as long as that lasted. A very large commit can last for minutes.
 

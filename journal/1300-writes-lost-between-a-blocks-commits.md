@@ -1,6 +1,6 @@
 # Writes lost between a block's commits
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 An independent check of [1270](1270-breaking-what-a-block-remembers.md) looked for what a block forgets when a job commits it.
 

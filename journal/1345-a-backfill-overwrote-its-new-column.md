@@ -1,6 +1,6 @@
 # A backfill overwrote a write to its new column
 
-Status: current. [1400](1400-judge-tainted-writes-by-versions.md) fixes the open case.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 [1300](1300-writes-lost-between-a-blocks-commits.md) left two cases. We ran both here and on PostgreSQL 15. The row is `v = 2`, and the block begins with `ADD n int` and `CREATE INDEX`, which is a job.
 

@@ -1,6 +1,6 @@
 # A refill brought a deleted row back under another key
 
-Status: current. [1401](1401-a-client-brought-a-deleted-row-back.md) fixes the open case.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block altered a table and copied it. Another deleted a row, and the block's `INSERT ... SELECT` from the copy brought it back ([1340](1340-breaking-the-fixes-between-commits.md)).
 

@@ -1,6 +1,6 @@
 # A backfill overwrote a write that no value showed
 
-Status: current. [1402](1402-a-backfill-gave-a-row-anothers-value.md) extends it, and [1404](1404-three-limits-of-taint-are-bugs.md) judges its limits.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block added `n`, ran a job and copied the table. Another set `v = NULL, n = NULL`, and the block's backfill from the copy replaced that `NULL` ([1345](1345-a-backfill-overwrote-its-new-column.md)).
 

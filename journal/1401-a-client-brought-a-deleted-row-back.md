@@ -1,6 +1,6 @@
 # A client brought a deleted row back under another key
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block altered a table, and its client read the rows. Another deleted one, and the client's `INSERT ... VALUES` brought it back under a new primary key ([1350](1350-a-refill-brought-a-deleted-row-back.md)).
 We found two more ways. At `REPEATABLE READ` even an `INSERT ... SELECT` did so. And if another only changed a row's unique value, a refill with `ON CONFLICT` added the row again as it had been.

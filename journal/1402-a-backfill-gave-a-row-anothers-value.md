@@ -1,6 +1,6 @@
 # A backfill gave a row another's value
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** An independent check of [1400](1400-judge-tainted-writes-by-versions.md) had a block add `n` and copy the table. Another exchanged the primary keys of two rows, or deleted one and inserted its key again.
 The backfill joined the copy by that key, and committed one row's value in the other. PostgreSQL does that under no timing. The last release did it too.

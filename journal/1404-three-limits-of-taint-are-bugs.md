@@ -1,6 +1,6 @@
 # Three limits of taint are open bugs
 
-Status: current. [1550](1550-a-block-watches-the-columns-it-has-added.md) fixes most of the first, [1551](1551-a-backfill-missed-a-changed-row.md) the second, and [1552](1552-a-hint-brought-a-deleted-row-back.md) the third.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How they showed.** An independent check ran each limit of [1400](1400-judge-tainted-writes-by-versions.md), and ran the same write in PostgreSQL before the block and after it. A backfill that misses a new row is no bug: that insert comes after the block.
 These three give what neither order does. The last release gives the same.

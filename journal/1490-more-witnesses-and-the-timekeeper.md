@@ -1,6 +1,6 @@
 # A majority of up to 15 nodes confirms the time, or else the timekeeper
 
-Status: current, but [journal 1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) and [journal 1531](1531-witnesses-from-every-shard.md) have closed most of the cases at the end.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The timekeeper asks every node that may be ahead of it
 
-Status: current.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The witnesses must leave no shard a majority
 
-Status: current. It closes a part of the bug: see the end.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md). It closes a part of the bug: see the end.
 
 ## How it showed
 

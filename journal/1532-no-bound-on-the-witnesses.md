@@ -1,6 +1,6 @@
 # A round has no bound on its witnesses
 
-Status: current.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md).
 
 **How it showed.** A round ended with seven witnesses. So eight machines that were frozen together confirmed each other's time, in a cluster of ten or more ([journal 1531](1531-witnesses-from-every-shard.md)).
 

@@ -1,6 +1,6 @@
 # Breaking the witnesses of the time
 
-Status: current.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md).
 
 Someone who wrote none of it attacked `d1aa952` and `11e74c6`, with real processes on busy cores, beside `4942465`. One failure is fixed in [journal 1534](1534-a-node-that-probes-but-cannot-be-asked.md).
 

@@ -1,6 +1,6 @@
 # Every host as a witness: an attempt that failed
 
-Status: current. No code was kept.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md). No code was kept.
 
 **What was built.** A round of `Confirm` counted as a quorum only if all other hosts answered. Otherwise the timekeeper had to vouch ([journal 1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md)).
 

@@ -1,6 +1,6 @@
 # Every node but one as a witness: an attempt that failed
 
-Status: current. No code was kept.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md). No code was kept.
 
 **What was built.** A round also asked the nodes that host nothing, and allowed for one silent node among all that are registered and not removed. So a move among those nodes could not mislead it.
 A node read the registry whenever its shard map changed.

@@ -1,6 +1,6 @@
 # A restarted node waits out the timestamp limit: an attempt that was not kept
 
-Status: current. The bug is open.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md).
 
 **What was built.** A node read the timestamp limit when it started, since no time that it had before can be higher. Until its own time had passed that, it gave no answer as a witness.
 

@@ -1,6 +1,6 @@
 # A backfill overwrote a write from before its first read
 
-Status: current. One narrower case is open. [1660](1660-a-block-discarded-what-it-had-added.md) and the entries after it close others, and [1555](1555-breaking-the-checks-of-a-migration-block.md) has more.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block added `n` and ran a job, another client set `n = 77`, and the block's `UPDATE t SET n = v` replaced that ([1404](1404-three-limits-of-taint-are-bugs.md)).
 

@@ -1,6 +1,6 @@
 # A backfill from a copy missed a row whose key had changed
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block added `n` and copied the table, and another changed a row's key. The backfill joined the copy, passed over that row and committed ([1404](1404-three-limits-of-taint-are-bugs.md)).
 

@@ -1,6 +1,6 @@
 # A setting, a count or an error brought a deleted row back
 
-Status: current. [1555](1555-breaking-the-checks-of-a-migration-block.md) shows that its limits are bugs.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block altered a table and stored one of its values with `set_config`. Another deleted that row, and the block inserted it again from the setting ([1404](1404-three-limits-of-taint-are-bugs.md)).
 

@@ -1,6 +1,6 @@
 # The last statement of a query overwrote a write to its new column
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** One query, without `BEGIN`, added `n`, ran a job and ended with `UPDATE t SET n = 5 WHERE id = 2` or a deletion by key. It committed, and another's `n = 77` from during the job was lost.
 And a query that ran a batched `COPY` after the job, and then updated `n`, failed with 2D000 though nobody else wrote.

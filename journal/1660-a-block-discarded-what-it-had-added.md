@@ -1,6 +1,6 @@
 # A block discarded a write to what it had added
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block added `n` and ran a job, another client inserted a row with `n = 77`, and the block's `TRUNCATE` removed it. So did a `DROP` of a new table or column ([1555](1555-breaking-the-checks-of-a-migration-block.md)).
 

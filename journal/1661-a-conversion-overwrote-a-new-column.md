@@ -1,6 +1,6 @@
 # A conversion overwrote a write to a new column
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block added `n` and ran a job, another client set `n = 77`, and the block's `ALTER n TYPE bigint USING v` replaced that ([1550](1550-a-block-watches-the-columns-it-has-added.md)).
 

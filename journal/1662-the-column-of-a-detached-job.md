@@ -1,6 +1,6 @@
 # A backfill overwrote a write to the column of a detached job
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block added `n` by a detached job and waited for it, another client set `n = 77`, and the block's `UPDATE` replaced that ([1555](1555-breaking-the-checks-of-a-migration-block.md)).
 

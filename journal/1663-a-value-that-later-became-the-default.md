@@ -1,6 +1,6 @@
 # A backfill overwrote a value that later became the default
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** Another client inserted `n = 77` into a block's new column. The block then made 77 the default, ran a job, and replaced the value ([1555](1555-breaking-the-checks-of-a-migration-block.md)).
 

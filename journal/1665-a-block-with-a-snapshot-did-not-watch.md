@@ -1,6 +1,6 @@
 # A block with a snapshot discarded a write to what it had added
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A `REPEATABLE READ` or `SERIALIZABLE` block read another table, and added `n` by a job. Another client wrote `n = 77`, and the block's `TRUNCATE`, `DROP` or conversion discarded that.
 

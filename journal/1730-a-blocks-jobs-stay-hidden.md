@@ -1,7 +1,7 @@
 # A block's jobs stay hidden until its commit
 
 Status: current.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Migrations and DDL in blocks.
 
 ## The problem
 

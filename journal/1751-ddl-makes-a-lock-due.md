@@ -1,7 +1,7 @@
 # DDL makes a lock due, and the block's next statement on rows takes it
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Migrations and DDL in blocks.
 
 ## The problem
 

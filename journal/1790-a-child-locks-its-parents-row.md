@@ -1,7 +1,7 @@
 # A child locks its parent's row, in one of PostgreSQL's four modes
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Foreign keys and constraints.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A change of type keeps a foreign key's values, and the key remembers its index
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Foreign keys and constraints.
 
 ## A change of type
 

@@ -1,7 +1,7 @@
 # One node serves a sequence
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Views, sequences and catalogs.
 
 **The problem.** Each node drew from a block of its own. 300 inserts, one after another through three nodes, got 1, 33, 65, 2 and so on, and a client that polled with `id > $last` saw 106 of them.
 PostgreSQL's values rise in real time unless a sequence asks for `CACHE`.

@@ -1,7 +1,7 @@
 # What a job has looked up keeps its meaning
 
 Status: current.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Migrations and DDL in blocks.
 
 **The problem.** An `ALTER TABLE` is bound once, and its job runs for hours. Other DDL was kept off its table, but not off the things that it names. After `RENAME VALUE`, a conversion between an enum
 and text went on with the labels that it had copied, and a row that was inserted as `basic` read `pro`. After a sequence was renamed, a new column's default drew from a namesake, or failed.

@@ -1,7 +1,7 @@
 # Test upgrades with the releases themselves, and do not serve below version 5
 
-Status: current.
-Subject: Security and operations.
+Status: superseded in part: since [4000](4000-serve-only-from-format-6.md), a running cluster upgrades only from the last release.
+Subject: Upgrades.
 
 **The problem.** Our "old" nodes were the present binary under a switch that lowered its version. Such a node shares every misunderstanding with the new one, and has its RPC methods, its
 bug fixes and its functions. The stored directories had one table each, and no released binary had written them. Meanwhile 46 checks of the version kept clusters of format 2 alive, which no release has ever founded.

@@ -1,7 +1,7 @@
 # Rebuild the index first, and then change the function
 
 Status: current.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Upgrades.
 
 **The problem.** When a function is corrected, an index has its former values. Statements changed to the new function as soon as the cluster version rose, and the operator had to `REINDEX`.
 Until then a unique index needed a protocol of its own ([1431](1431-older-constraints-go-by-corrected-values.md)): 280 lines that searched for misplaced rows, refused fit ones, and had needed two repairs.

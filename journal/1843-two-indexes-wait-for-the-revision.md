@@ -1,7 +1,7 @@
 # Two indexes wait for the revision
 
 Status: current.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Upgrades.
 
 **The problem.** The migration of [1841](1841-rebuild-first-and-then-change-the-function.md) replaced each index when its own rebuild ended, and changed the functions after the last.
 In between, lookups scanned the table, and a query could show duplicates under a unique index ([1864](1864-breaking-the-disks-and-the-upgrade.md)). An operator's `REINDEX` ran ahead in the same way.

@@ -1,7 +1,7 @@
 # Breaking hidden jobs and table locks
 
 Status: current.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Migrations and DDL in blocks.
 
 An independent check of entries 1730, 1750 and 1751. It read for a hypothesis, and then tried that on three nodes, with PostgreSQL 15 as the judge.
 

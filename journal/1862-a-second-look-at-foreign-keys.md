@@ -1,7 +1,7 @@
 # A second look at foreign keys, and at DDL beside jobs
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Migrations and DDL in blocks.
 
 An independent check read the row locks, the foreign keys and their changes of type, and then ran three random programs. PostgreSQL 15 was the judge.
 

@@ -1,7 +1,7 @@
 # A deferred unique constraint is left to the commit, and equal NULLs are routed by value
 
 Status: current.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Foreign keys and constraints.
 
 **Deferrable constraints.** A statement in a block locks its new unique values, so that it reports a duplicate itself. The commit checks them again, since an index may be newer than the block's rows.
 

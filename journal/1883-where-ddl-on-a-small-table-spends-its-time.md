@@ -1,7 +1,7 @@
 # DDL on a small table has no one slow step
 
 Status: current. Nothing was changed.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Migrations and DDL in blocks.
 
 A dump of many nearly empty tables loads some thirty times as slowly as in PostgreSQL. We hoped for a sleep or a poll to remove. One node on a busy machine, 40 tables of two rows, one run:
 

@@ -1,7 +1,7 @@
 # Measure a tree before the C printer gets it
 
 Status: current. It adds to [580](580-no-text-hides-its-depth.md).
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 A view with 1,200 brackets, each with an `AND` and an `OR`, ended the node. The guard counts tokens, and takes both words for separators, so the tree was twice as high as it thought.
 But a better estimate would not have been the cure. The parser takes about 130 bytes of stack for each nested message, and the printer's decoder nearly 2 KB, so one limit cannot suit both.

@@ -1,7 +1,7 @@
 # An independent check of the quicker reads and commits
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 It covers [1920](1920-a-waiter-keeps-its-place.md) to [1924](1924-a-gateway-lists-its-claims.md) and [1940](1940-advance-a-snapshot-at-its-first-read.md).
 Most of those changes keep a second copy of something, or put work off. So the check asked who else changes the original, and who reads the work early.

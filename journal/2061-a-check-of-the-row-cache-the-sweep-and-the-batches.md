@@ -1,7 +1,7 @@
 # An independent check of the row cache, the sweep and the build's batches: wide values pay for their sweep
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backfill: scanning, sorting and SST ingestion (bug).
 
 It covers [1901](1901-a-row-cache-that-knows-what-is-absent.md), [1902](1902-sweep-garbage-in-key-order.md), [1960](1960-a-build-works-in-batches.md) and [1961](1961-read-the-side-log-ahead.md). It found no wrong answer.
 

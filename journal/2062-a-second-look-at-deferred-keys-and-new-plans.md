@@ -1,7 +1,7 @@
 # A second look at deferred unique constraints, the new plans and inverted indexes
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Foreign keys and constraints (bug).
 
 An independent check read these features for hypotheses, and tried each on three nodes, most with PostgreSQL 15 as the judge.
 It found no committed duplicate, lost row, wrong answer or leak between users. The counts have no raw results.

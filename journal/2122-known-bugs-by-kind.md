@@ -1,7 +1,7 @@
 # Known bugs that needed no new protocol after all
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 **A step of every wall clock.** [1471](1471-what-the-wall-clock-can-still-end.md) looked for a shorter cold start. None is needed. A step counted as a suspension because safety once rested on noticing those,
 and the time quorum has since made even an unnoticed freeze safe. So a step is a hint only until a cluster has that quorum.

@@ -1,7 +1,7 @@
 # The catalog keeps its history as long as the rows
 
 Status: current.
-Subject: Security and operations.
+Subject: The change feed.
 
 **The problem.** The retention was fixed at founding. A dropped or truncated table's rows stayed on the shards for that long, but no definition was left to read them with.
 

@@ -1,7 +1,7 @@
 # Increments and imports replay a feed
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo.
 
 **The problem.** Backups were full, local and of one moment. Moving from PostgreSQL needed the writes stopped.
 

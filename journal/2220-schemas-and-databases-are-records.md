@@ -1,7 +1,7 @@
 # Schemas and databases are records of the catalog
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Views, sequences and catalogs.
 
 ## The problem
 

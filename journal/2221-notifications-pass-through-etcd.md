@@ -1,7 +1,7 @@
 # Notifications pass through etcd
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Sessions, the wire protocol and COPY.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Run functions at the gateway, as statements that interrupt their caller
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Functions and triggers.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # An index keeps a copy of its function
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Functions and triggers.
 
 ## The problem
 

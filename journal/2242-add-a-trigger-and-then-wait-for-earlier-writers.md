@@ -1,7 +1,7 @@
 # Add a trigger, and then wait for the earlier writers
 
 Status: superseded by [2270](2270-a-commit-that-missed-a-trigger-fails.md).
-Subject: Transactions, isolation and locks.
+Subject: Functions and triggers.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A commit that has missed a trigger fails
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Functions and triggers.
 
 ## The problem
 

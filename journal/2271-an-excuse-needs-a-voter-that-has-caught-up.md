@@ -1,7 +1,7 @@
 # An excuse needs a voter that has caught up
 
 Status: current. It corrects [2121](2121-shun-a-silent-peer.md).
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 An independent check read the recent changes below SQL for ways to lose data or give a wrong answer. It found one.
 

@@ -1,7 +1,7 @@
 # Breaking the feed, undo and increments
 
 Status: current.
-Subject: Security and operations.
+Subject: The change feed (bug).
 
 **The problem.** [2200](2200-the-catalog-keeps-its-history.md) to [2202](2202-increments-and-imports-replay-a-feed.md) needed a check by someone who had not written them.
 

@@ -1,7 +1,7 @@
 # Only a copy gets an alteration's rows
 
 Status: current.
-Subject: Security and operations.
+Subject: The change feed (bug).
 
 **The problem.** [2201](2201-a-feed-is-a-timestamp.md) sends a truncation and a snapshot whenever a table gets a new primary index. Without `truncate` the rows came twice.
 Reading found the mirror image: with `truncate` but no `insert`, an `ALTER TYPE` emptied the subscriber. And a new column's volatile default, which keeps the index, sent nothing.

@@ -1,7 +1,7 @@
 # LISTEN waits for committed DDL
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Sessions, the wire protocol and COPY.
 
 **The problem.** When a sender is lost, listeners are disconnected after its deadline ([2221](2221-notifications-pass-through-etcd.md)). That bound only rows. A job could install the transaction's DDL at any later time,
 after a listener had come back and read the catalog. A review of the intents found a second way: a session that was terminated while it waited for DDL without rows withdrew its intent, though the job went on.

@@ -1,7 +1,7 @@
 # Which changes end an increment
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo.
 
 **The problem.** A moment between two runs gets the definitions of the earlier ([2202](2202-increments-and-imports-replay-a-feed.md)). Three tests showed what that did:
 

@@ -1,7 +1,7 @@
 # COPY reads files as they are saved
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Sessions, the wire protocol and COPY.
 
 **The problem.** Spreadsheets save CSV in a code page, and some end lines in CR. Both were refused, and UTF-16 was blamed on a carriage return.
 

@@ -1,7 +1,7 @@
 # Pin stored calls to their routines
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Functions and triggers.
 
 ## The problem
 

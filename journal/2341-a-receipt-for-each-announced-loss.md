@@ -1,7 +1,7 @@
 # Keep a receipt for each announced loss
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # One judge of whether an index outlives a change
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. After `ALTER amount TYPE numeric` from `numeric(10,2)`, an index gave NULL or another row's value for the column, and a `DELETE` removed rows that failed its `WHERE`.
 So it was for `char(n)` to `bpchar`, for arrays of both, and for every index if the column was in the primary key.

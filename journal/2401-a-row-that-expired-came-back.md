@@ -1,7 +1,7 @@
 # A row that expired during a rewrite came back
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. With `CHECK (expires > clock_timestamp())`, a row that was copied, expired and was deleted during a rewrite was there again when the `ALTER TABLE` ended.
 

@@ -1,7 +1,7 @@
 # A unique index that came with a check kept a deleted row
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. At the end of `ADD UNIQUE (code), ADD CHECK (created <= now())`, a row was inserted through a node with the last version and deleted through one a version behind. Its entry stayed for good.
 

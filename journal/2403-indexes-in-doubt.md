@@ -1,7 +1,7 @@
 # Indexes that an earlier release may have spoiled
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 **Found by** an independent check: released versions have stored the indexes of [2400](2400-one-judge-of-whether-an-index-outlives-a-change.md) to [2406](2406-a-widened-column-kept-an-index-it-could-not-derive.md).
 

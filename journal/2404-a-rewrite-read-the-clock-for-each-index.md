@@ -1,7 +1,7 @@
 # A rewrite read the clock for each index
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. The text `'now'`, converted to a timestamp, got one time in the row and another in each index. An index missed the row, and returned it after its `DELETE`.
 

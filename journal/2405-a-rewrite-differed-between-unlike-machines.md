@@ -1,7 +1,7 @@
 # A rewrite differed between unlike machines
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. With `USING exp(x)` on an indexed column, and one node without FMA, the index kept 49 of 1,000 rows that were deleted during the job.
 

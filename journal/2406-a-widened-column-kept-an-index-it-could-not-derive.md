@@ -1,7 +1,7 @@
 # A widened column kept an index that it could not derive
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. After `int` to `bigint`, an index on `a::oid` returned a deleted row. PostgreSQL refuses the change.
 

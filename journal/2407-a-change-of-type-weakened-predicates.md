@@ -1,7 +1,7 @@
 # A change of type weakened a predicate and a check
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. After `varchar` to `char(8)`, a unique index `WHERE code::text ~ '^[a-z]+$'` held no row. After `char(6)` to `varchar`, `CHECK (login NOT IN ('root', 'admin'))` let `'root '` in.
 

@@ -1,7 +1,7 @@
 # A change of type rounded a default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. `real DEFAULT 0.1` became 0.10000000149 as `double precision`, and 1234567.89 became 1234570.00 as `numeric(12,2)`.
 

@@ -1,7 +1,7 @@
 # Two changes of type were bound halfway
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. Two `ALTER COLUMN TYPE` in one statement got 42P17 or 42883 if an index or a check used both columns. `CHECK (a / b > 0)` went on dividing as `numeric`.
 

@@ -1,7 +1,7 @@
 # A check on now() could not be added beside inserts
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. `ADD CHECK (created <= now())` and `VALIDATE CONSTRAINT` always got 23514 under traffic, with no unfit row.
 

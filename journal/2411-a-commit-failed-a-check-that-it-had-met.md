@@ -1,7 +1,7 @@
 # A commit failed a check that it had met
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. After another's `DROP INDEX` in a block, or `COMMENT ON`, an open block's `COMMIT` got 23514 from an old `CHECK (starts >= now())`.
 

@@ -1,7 +1,7 @@
 # One snapshot saw rows before and after their conversion
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. A backup beside `ALTER price TYPE numeric(14,0) USING price * 100` succeeded, with an eighth of its prices in euros and the rest in cents.
 

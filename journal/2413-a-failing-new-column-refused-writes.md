@@ -1,7 +1,7 @@
 # A failing new column refused writes
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. While `ADD COLUMN n smallserial` was running out of numbers, other clients' inserts got its 2200H, for a column that never came to exist.
 

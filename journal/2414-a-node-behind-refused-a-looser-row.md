@@ -1,7 +1,7 @@
 # A node a version behind refused a row of a looser column
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. During a widening, `DROP NOT NULL` or the drop of a check, one node stored a value that only the new definition allows. On a node that was a version behind, an `UPDATE` of another column of that row got 22003, 22001, 23502 or 23514.
 

@@ -1,7 +1,7 @@
 # A duplicate named a temporary index
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** two independent checks. For a moment in each `REINDEX`, 23505 named `x_ccnew` or `x_ccold`. The rebuilds of [2403](2403-indexes-in-doubt.md) brought that to clients who had run none.
 

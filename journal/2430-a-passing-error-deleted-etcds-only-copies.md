@@ -1,7 +1,7 @@
 # A passing error deleted etcd's only current copies
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 ## The problem
 

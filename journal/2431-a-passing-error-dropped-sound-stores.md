@@ -1,7 +1,7 @@
 # A passing error made two nodes drop sound stores
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A lone node deleted the only copy of a rewritten table
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 ## The problem
 

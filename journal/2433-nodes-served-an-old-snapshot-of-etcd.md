@@ -1,7 +1,7 @@
 # Nodes served an old snapshot of the operator's etcd
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # An emptied etcd ended every node
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 An independent check restarted the etcd of `--etcd` on an empty disk. Its ID follows from its flags, so the clients took it for theirs. Each node in turn became the balancer there, planned its cached map against an empty registry, and ended with SIGSEGV.
 

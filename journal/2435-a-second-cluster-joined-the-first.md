@@ -1,7 +1,7 @@
 # The founders of a second cluster joined the first
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 An independent check started three founders whose `--join` named only themselves, with another cluster's `--etcd`. They became its nodes 4 to 6 and were given most of its replicas, which were lost when they were thrown away. With `--etcd`, nothing compared `--join` with the cluster that etcd holds.
 

@@ -1,7 +1,7 @@
 # A copied --advertise restarted a sound node
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 An independent check started a new machine with a running node's `--advertise`. It served SQL as that node, and each of its starts superseded the true one, which restarted six times in 35 s. Nothing asked who answers at a node's own address.
 

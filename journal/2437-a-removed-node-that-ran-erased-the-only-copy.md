@@ -1,7 +1,7 @@
 # A removed node that ran erased the only copy of a write
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 An independent check had one replica miss a write, wiped the second, and removed the third while it was down. The third came back before the second started. The second ignored its longer log, and could elect the first. The write was lost, and its only holder erased it.
 

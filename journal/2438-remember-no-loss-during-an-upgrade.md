@@ -1,7 +1,7 @@
 # Remember no loss until the upgrade has ended
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Upgrades (bug).
 
 A reading of the code left this open in [2341](2341-a-receipt-for-each-announced-loss.md). A leader of `32c6bd69` answers the mark of a loss, and stores no receipt. The loss was remembered all the same, so a second one of the same commits passed for it, and was not announced.
 

@@ -1,7 +1,7 @@
 # A new authority certified the leaked key
 
 Status: current.
-Subject: Security and operations.
+Subject: Security and operations (bug).
 
 **Found by** an independent check. After the documented procedure for a leaked key, that key still opened the paths between nodes, with the certificate that the node shows in each handshake. The administrator's former key logged in too.
 

@@ -1,7 +1,7 @@
 # A URL with several hosts lost its options
 
 Status: current.
-Subject: Security and operations.
+Subject: Security and operations (bug).
 
 **Found by** an independent check. With `--dsn postgres://ops:secret@a,b/db?sslmode=verify-full`, the password went in the clear to a server without TLS.
 

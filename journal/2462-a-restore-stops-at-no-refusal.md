@@ -1,7 +1,7 @@
 # A restore stops at no refusal
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. One default named a sequence that was gone. The backup verified, and each restore ended with 42P01 before any row.
 

@@ -1,7 +1,7 @@
 # Duplicates cost a restore whole batches
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. After an accepted loss, a table had duplicates under a `UNIQUE` constraint. Its restore had 152 of 197 rows, blamed another writer, and made no sequence or user.
 

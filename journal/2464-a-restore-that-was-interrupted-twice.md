@@ -1,7 +1,7 @@
 # A restore that was interrupted twice never ended
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. A restore was killed during the load, and again near its end. Every later run got 23503 from a `NOT VALID` foreign key.
 

@@ -1,7 +1,7 @@
 # A restore changed its own password
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. The user that restored was in the backup with another password. The restore ended with 28P01, and the same command could not go on.
 

@@ -1,7 +1,7 @@
 # A width that no statement takes
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. A `bigint` key of nanoseconds was routed by ranges of a year, and became a `timestamptz`. Every restore ended with 22023.
 

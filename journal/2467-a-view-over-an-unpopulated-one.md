@@ -1,7 +1,7 @@
 # A materialized view over an unpopulated one came back empty
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. Both commands succeeded, and the view then gave 55000.
 

@@ -1,7 +1,7 @@
 # A restore to before a backward setval repeated values
 
 Status: superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md).
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** a reading of the code ([2332](2332-which-changes-end-an-increment.md)). `restore --at` took each counter from the next run, by which time `setval` could have moved it below the restored rows.
 

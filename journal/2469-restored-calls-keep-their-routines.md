@@ -1,7 +1,7 @@
 # A restored polymorphic call could be redirected
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Backups, restores and undo (bug).
 
 **Found by** a reading of the code ([2340](2340-pin-stored-calls-to-their-routines.md)). A backup had a `RETURN` body as a string, so a closer overload took over its call of `f(anyelement)`, with the definer's privileges.
 

@@ -1,7 +1,7 @@
 # A copied default lost its sequence
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. A block ran `CREATE TABLE (LIKE ...)` while another session renamed the default's sequence. Both committed. Inserts got 42P01, and DDL on unrelated tables got 2BP01.
 

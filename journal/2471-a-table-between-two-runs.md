@@ -1,7 +1,7 @@
 # A restore lacked a table that lived between two runs
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. Rows were moved to a new table, which was dropped before the next run. `restore --at` a moment in between succeeded, with neither the table nor the rows.
 

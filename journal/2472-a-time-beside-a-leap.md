@@ -1,7 +1,7 @@
 # A restore to a time gave a later moment
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. All nodes restarted between a mistaken `DELETE` and the next run. A restore to 2 s before the `DELETE` had it applied.
 

@@ -1,7 +1,7 @@
 # An increment passed a change of type
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. A run overlapped `ALTER COLUMN TYPE`. A restore to a later moment had the former type, and rounded the values.
 

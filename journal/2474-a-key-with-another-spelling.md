@@ -1,7 +1,7 @@
 # A key with another spelling stopped a restore
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. A `numeric` key 1.5 became 1.50. The increment verified, and its restore found "a change to a row that the copy does not have".
 

@@ -1,7 +1,7 @@
 # A batch that replaced wide rows could never be applied
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. After 1,900 deletions of rows of 50 KB, every restore ended with 54000. `import --follow` stuck likewise, with 53200, on updates that left large values unchanged.
 

@@ -1,7 +1,7 @@
 # Functions that a restore could not use
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. Three kinds of backup with functions verified, and were not restored whole.
 

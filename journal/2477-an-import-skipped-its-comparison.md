@@ -1,7 +1,7 @@
 # An import skipped its comparison
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. A switch compared both sides, and then failed at a trigger. The application went on at the source. The next run reported equal rows, without the later writes, and dropped the slot.
 

@@ -1,7 +1,7 @@
 # Tables of no columns, and of very many, stopped increments
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. One insertion into a table without columns failed every later increment. An update of a table of 1,100 columns and no key failed its restore with 54001.
 

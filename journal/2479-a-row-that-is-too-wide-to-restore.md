@@ -1,7 +1,7 @@
 # A row that is too wide to restore
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check, in two forms.
 

@@ -1,7 +1,7 @@
 # Nothing that can fail follows a statement's commit
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check sent `INSERT ... RETURNING` with a limit of one row, as asyncpg's `fetchval` does. It committed, and then got 53200, which says that nothing was written.
 

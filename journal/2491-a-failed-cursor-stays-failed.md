@@ -1,7 +1,7 @@
 # A cursor that has failed stays failed
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check let a `FETCH` of a cursor `WITH HOLD` time out. The next one succeeded, about 5,000 rows further on, since a driver drops the rows of a statement that fails. A `SCROLL` cursor did the same after `ROLLBACK TO`.
 

@@ -1,7 +1,7 @@
 # A Sync during COPY does not end the transaction
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check sent `DELETE`, `COPY` and a failing `INSERT` as one batch. It got 23505, and the first two were committed.
 

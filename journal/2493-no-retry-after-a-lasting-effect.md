@@ -1,7 +1,7 @@
 # A statement is not run again after a lasting effect
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check had an `UPDATE` call `setval` or `pg_advisory_unlock`, and then meet a conflict. The node ran it again unseen: numbers were drawn twice, and a lock that was held twice became free.
 

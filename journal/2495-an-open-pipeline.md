@@ -1,7 +1,7 @@
 # The last statement of an open pipeline runs
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check sent `BEGIN`, `UPDATE` and `COMMIT` without Sync. The `COMMIT` did not run until more arrived, and the row stayed locked.
 

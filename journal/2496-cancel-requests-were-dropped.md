@@ -1,7 +1,7 @@
 # Cancel requests through another node were dropped
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check sent 300 cancel requests at once through a node that did not have their sessions. About 185 statements went on, and committed.
 

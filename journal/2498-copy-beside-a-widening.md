@@ -1,7 +1,7 @@
 # A COPY goes on when its columns are widened
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check changed a column from `integer` to `bigint` during a batched `COPY`, which got 0A000. Each batch is planned anew, and needed the same types.
 It now needs only types that hold the old values as they stand. The rest of the data is read in the old types, as if the `COPY` had come first, which in PostgreSQL it would.

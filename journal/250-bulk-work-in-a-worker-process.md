@@ -1,6 +1,6 @@
 # Do a build's bulk work in a child process at idle priority
 
-Status: current, but [400](400-confine-the-worker-to-a-few-cores.md) replaces the idle priority. It changes [43](043-pace-builds-by-feedback.md), [74](074-keep-feedback-pacing.md) and [174](174-helpers-within-a-build-task.md); [254](254-a-share-for-each-resource.md) has the shares.
+Status: current. [400](400-confine-the-worker-to-a-few-cores.md) replaced the idle priority, and [1980](1980-idle-priority-with-a-yield.md) brought it back. It changes [43](043-pace-builds-by-feedback.md), [74](074-keep-feedback-pacing.md) and [174](174-helpers-within-a-build-task.md); [254](254-a-share-for-each-resource.md) has the shares.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A condition does not fail on a row that another rejects
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check added an index, and `kind = 'user' AND ref::int > 5` began to get 22P02. The index had `ref` but not `kind`, so its shards tested the cast first.
 

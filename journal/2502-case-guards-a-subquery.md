@@ -1,7 +1,7 @@
 # CASE guards a subquery
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check found that `CASE WHEN kind = 'user' THEN (SELECT ... WHERE id = ref::int) END` failed on rows of other kinds, once there were two rows.
 The subquery had become a left join, whose keys and conditions are computed for all rows. Now it becomes one only if nothing in its `FROM` or `WHERE` may fail.

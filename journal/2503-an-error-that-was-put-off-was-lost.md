@@ -1,7 +1,7 @@
 # A subquery's error that was put off could be lost
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 A reading of the code found two wrong answers. A scan computes its uncorrelated subqueries before it reads, and if one fails, tries it again when a row needs it.
 

@@ -1,7 +1,7 @@
 # LATERAL values are computed again after a wait
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 An independent check had `FOR UPDATE` wait for an account, and got its new balance of 0 beside a `LATERAL` column of 100 that came from the old one.
 

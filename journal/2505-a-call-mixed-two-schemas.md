@@ -1,7 +1,7 @@
 # A call does not mix the two sides of a migration
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check ran functions beside migrations. After a `DROP COLUMN`, a `%ROWTYPE` variable took the next column's value, and a deposit of 1 on 100 stored 5001.
 `RETURNS SETOF t` swapped two columns. A running `INSERT` gave a row of the old definition to the new body of its trigger, and booked 7 for 700.

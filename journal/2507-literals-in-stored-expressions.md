@@ -1,7 +1,7 @@
 # Literals in WHEN, RETURN and defaults keep their meaning
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check found that a trigger's `WHEN`, a `RETURN` body and a parameter's default read their literals anew at each use.
 A time meant another instant for a client in Tokyo, a renamed enum label fired the trigger for the wrong rows, and `nextval('s')` drew from a later sequence of that name.

@@ -1,7 +1,7 @@
 # Functions that differed from PostgreSQL in plain use
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check compared functions with PostgreSQL 15.
 

@@ -1,7 +1,7 @@
 # Small differences from PostgreSQL in queries
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check found these.
 

@@ -1,6 +1,6 @@
 # Give a build's cores, disk writes and copies a share each
 
-Status: current. It adds to [43](043-pace-builds-by-feedback.md).
+Status: superseded in part: [1980](1980-idle-priority-with-a-yield.md) changes the shares. It adds to [43](043-pace-builds-by-feedback.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Two blocks held one new key, and both committed
 
 Status: current. [2701](2701-a-commit-confirms-its-free-keys.md) fixes what it leaves open.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** An independent check used a row as a named lock: insert it, work, delete it, commit. After a failover or a stall of the holder's node a second block got the key too. Both committed, and an increment was lost.
 

@@ -1,7 +1,7 @@
 # SET SCHEMA and a cascade made no lock due
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a block began with `ALTER TABLE SET SCHEMA`, or dropped a type, sequence or function with `CASCADE`. It then copied the table and dropped it. Rows that others had committed meanwhile were gone.
 

@@ -1,7 +1,7 @@
 # A function, a sequence or a trigger was read before the block's locks
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 A block takes its due locks at its first statement on rows. Independent checks found three statements that relied on them and did not count.
 

@@ -1,7 +1,7 @@
 # ROLLBACK TO released the lock of earlier DDL
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a block altered a table, read it inside an `EXCEPTION` block that failed, and wrote back what it had read. Another's update in between was overwritten.
 

@@ -1,7 +1,7 @@
 # LOCK TABLE skipped the check of a block's snapshot
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a `REPEATABLE READ` block renamed a table, took its snapshot, said `LOCK TABLE`, and copied the table. A row from between the snapshot and the lock was lost. Without `LOCK TABLE` the block got 40001.
 

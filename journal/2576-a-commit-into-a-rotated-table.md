@@ -1,7 +1,7 @@
 # A writer committed into a table that had been rotated away
 
 Status: current. [2700](2700-a-commit-after-a-rename.md) extends it to every rename.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** An independent check renamed a log table, made a new one under its name, archived the old one and dropped it. An insert that was open across the swap committed after the archiving, into the old table.
 

@@ -1,7 +1,7 @@
 # A block's rewrite forgot that it had lost a row lock
 
 Status: current. [2702](2702-row-locks-in-a-table-that-goes.md) fixes what it leaves open.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a block updated a row and lost its lock in a stall. Another updated the row. The block then changed a column's type and committed, and the other's update was gone.
 

@@ -1,7 +1,7 @@
 # A deferred foreign key let orphans in after DDL
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Foreign keys and constraints (bug).
 
 **How it showed.** An independent check committed orphans in one session: update a parent, rewrite its table, delete it; or insert a missing parent, add the key, and delete the parent again; or repair a child, add the key, and set the child back.
 

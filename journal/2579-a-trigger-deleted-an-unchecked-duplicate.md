@@ -1,7 +1,7 @@
 # A trigger deleted a duplicate before it was checked
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **How it showed.** In an independent check an `INSERT` had a duplicate key, and a later row's trigger deleted it. There was no 23505. The stored row was invisible for the rest of the transaction, and back after the commit.
 

@@ -1,7 +1,7 @@
 # A transaction that has read a table cannot write once another has converted it
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check ran `ALTER v TYPE bigint USING v * 100` beside a function that locks a row, reads 5 and writes it back. The row ended at 5. A `BEFORE` trigger that read its own table stored 50000.
 

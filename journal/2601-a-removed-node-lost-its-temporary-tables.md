@@ -1,7 +1,7 @@
 # A session ends if its temporary tables have been taken
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check drained and removed a node that went on running. A session there had a temporary table `orders`. Its `DELETE FROM orders` then emptied the permanent one.
 

@@ -1,7 +1,7 @@
 # A session ends if another database takes the name of its own
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check paused a node, and swapped the names of two databases. A block on that node read from one, deleted from the other, and committed.
 

@@ -1,7 +1,7 @@
 # The feed truncated a table in a schema called ???
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check dropped a schema and made it again. The feed sent a truncation of `"???".t`, which stopped a PostgreSQL subscription for good.
 

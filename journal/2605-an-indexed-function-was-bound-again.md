@@ -1,7 +1,7 @@
 # A function's copy keeps the functions that it calls
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check made a unique index on `k(v)`, whose body is the string `SELECT m(x)`. After a closer overload of `m` was made, two rows had the same `k(v)`.
 And `ALTER COLUMN TYPE` under another `search_path` made a `CHECK` on `k` use that path's `m`, for everyone.

@@ -1,7 +1,7 @@
 # A late consumer missed a table that was logged only for a while
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check made a table logged, inserted a row, and made it unlogged again. A consumer that was behind got nothing.
 

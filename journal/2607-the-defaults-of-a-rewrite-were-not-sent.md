@@ -1,7 +1,7 @@
 # The feed did not send the defaults that a rewrite gave
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check added a `serial` column after a savepoint, and another as a primary key. A publication of `insert, update, delete` got none of the values.
 

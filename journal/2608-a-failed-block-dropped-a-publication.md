@@ -1,7 +1,7 @@
 # A failed block dropped a publication
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check ran `DROP PUBLICATION p` and a `CREATE PUBLICATION p` with a misspelled table in one block. The commit got 40003, and the publication was gone.
 

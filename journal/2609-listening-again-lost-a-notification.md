@@ -1,7 +1,7 @@
 # UNLISTEN and LISTEN in one block lost a notification
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check ran `UNLISTEN *; LISTEN x` in a block during which a notification had come. That was never delivered.
 

@@ -1,7 +1,7 @@
 # A block committed into a table that had been renamed
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** An independent check renamed a table, archived it and dropped it. An insert that was open across the rename committed after the copy, and was lost. [2576](2576-a-commit-into-a-rotated-table.md) had mended that only where another table took the name.
 A second check swapped a table for its copy while a block held one of its rows as a mutex. Another block locked the copy's row, both committed, and an increment was lost.

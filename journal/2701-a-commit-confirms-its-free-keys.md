@@ -1,7 +1,7 @@
 # A block kept a key that a rival had meanwhile
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** [2571](2571-a-key-that-served-as-a-lock.md) left it open. A block inserts a key and loses the lock. A rival inserts and deletes that key, and both commit.
 Our guard and an independent check then showed the same after a rewrite, with no fault. The guard also showed it with a rival of two lone statements, which take no lock.

@@ -1,7 +1,7 @@
 # Row locks went unnoticed with a dropped or truncated table
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** [2577](2577-a-rewrite-forgot-a-lost-row-lock.md) left a window in the `COMMIT` of a block that drops or truncates a table.
 A reading of the code and an independent check found the converse: a block locks a row, another truncates and refills the table, a third locks the new row, and all commit.

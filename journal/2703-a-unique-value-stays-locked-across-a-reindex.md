@@ -1,7 +1,7 @@
 # A REINDEX forgot the locks on unique values
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In independent checks a block's upsert was open across a `REINDEX`. A second did not wait, and the first got 23505. Two blocks that used a unique value as a mutex both committed.
 

@@ -1,7 +1,7 @@
 # A dead node's advisory locks stayed in pg_locks, and its pids were given again
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** In an independent check a queue never took up a job again, since `pg_locks` showed its lock a minute after the holder's node had died. In another, a new session of the restarted node had the holder's pid, was shown the lock as its own, and got 40P01 for it.
 

@@ -1,7 +1,7 @@
 # FOR UPDATE showed half of a commit after a rewrite
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a join with `FOR UPDATE` waited for a transfer, while one of its tables was rewritten. It returned that table's old balance with the other's new one.
 

@@ -1,7 +1,7 @@
 # A waiting statement moved a row without a new column's value
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check an archiver's `DELETE ... RETURNING *` waited for a row. A column was added, and the holder stored a value there. The archiver deleted that version, and copied only the columns that it knew. A trigger with `OLD.*` did the same.
 

@@ -1,7 +1,7 @@
 # A serializable block failed for a table that it had undone
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a `SERIALIZABLE` block made a table under a savepoint, read it, and rolled back to the savepoint. Its commit got 40001 every time. So it did after an undone rewrite.
 

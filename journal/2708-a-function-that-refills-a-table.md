@@ -1,7 +1,7 @@
 # A write failed for good if its function refilled a table
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check an `INSERT` got 40001 every time, if a function that it called truncated and refilled another table, and the catalog had any foreign key.
 

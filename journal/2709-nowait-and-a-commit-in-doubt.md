@@ -1,7 +1,7 @@
 # NOWAIT waits for a commit in doubt
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** In an independent check a gateway died in a commit on two shards, of which one had lost its majority. On the other, `NOWAIT`, `SKIP LOCKED` and `lock_timeout` all waited for that row.
 

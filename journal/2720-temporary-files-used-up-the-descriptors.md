@@ -1,7 +1,7 @@
 # Temporary files used up a node's descriptors
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 An independent check gave a node 1,024 descriptors. A user with only `SELECT` kept 1,600 cursors `WITH HOLD`, and the node exited, as the Raft log could not open a segment.
 Sixty builds at once on 48 shards did the same to etcd.

@@ -1,7 +1,7 @@
 # Idle sessions kept their last transaction
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 An independent check had 200 sessions each commit a row of 5 MB in a block and stay connected. A node of 512MB grew to 1.2 GB. With 6,000 tables, each idle session also kept 2 MB of the catalog's version that it had last used.
 

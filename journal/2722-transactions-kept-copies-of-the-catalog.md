@@ -1,7 +1,7 @@
 # Transactions kept copies of the catalog, uncharged
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 An independent check had a user without privileges change its password in 500 open blocks. With 6,000 tables, a node of 512MB passed 1 GB.
 

@@ -1,7 +1,7 @@
 # What SERIALIZABLE transactions had read was not charged
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 An independent check had 16 blocks read 500 ranges each, with bounds of 1 KB, on 64 shards. A node of 512MB passed 1 GB.
 

@@ -1,7 +1,7 @@
 # A holder of locks waited for its waiters' memory
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 An independent check ran twelve loaders whose upserts of 3,000 rows had one row in common. After 30 s they got 53200, and so did a reader of another table.
 

@@ -1,7 +1,7 @@
 # Describing one table built the rows of every column
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Overload and memory (bug).
 
 An independent check asked for one table's rows of `pg_attribute`, among 1,000 tables of 50 columns. An idle node of 512MB gave 53200.
 

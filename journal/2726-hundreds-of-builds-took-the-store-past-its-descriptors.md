@@ -1,7 +1,7 @@
 # Hundreds of builds took the store past its descriptors
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backfill: scanning, sorting and SST ingestion (bug).
 
 The check of [2720](2720-temporary-files-used-up-the-descriptors.md) was repeated with 209 builds at once: 48 shards, 1,024 descriptors, and three cores that other work shared.
 The store got "too many open files", and a replica was broken for a while. Had the Raft log begun a segment just then, the node would have ended.

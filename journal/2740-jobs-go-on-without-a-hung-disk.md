@@ -1,7 +1,7 @@
 # Jobs go on without a node whose disk hangs
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backfill: scanning, sorting and SST ingestion (bug).
 
 **How it showed.** An independent check froze one file system of three during a backfill. The traffic failed over, but a build of one second had not ended after a minute.
 

@@ -1,7 +1,7 @@
 # An imported snapshot was collected while it was open
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** An independent check imported a snapshot that was older than the retention, and then ended its exporter. The importer got 72000.
 

@@ -1,7 +1,7 @@
 # Restarts ended a retained snapshot early
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** An independent check retained a snapshot for 45 s, and restarted a lone node three times. It got 72000 after 22 s.
 

@@ -1,7 +1,7 @@
 # Status was healthy while writes failed
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 **How it showed.** After an independent check had accepted a loss, each insert under a unique index got XX002, and `status` exited with 0.
 

@@ -1,7 +1,7 @@
 # Status advised a removal that left shards down
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 **How it showed.** An independent check lost two nodes of five, and removed both as `status` advised. Four shards stayed down, and `status` gave no remedy.
 

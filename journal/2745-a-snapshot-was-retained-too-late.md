@@ -1,7 +1,7 @@
 # A snapshot was retained too late, and the call said true
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** While a shard was down, an independent check called `retain_snapshot`, which returned true. Seconds later a read at that snapshot got 72000.
 

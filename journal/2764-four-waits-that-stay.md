@@ -1,7 +1,7 @@
 # Four known bugs of schema changes that stay
 
 Status: current. All are open. These are arguments, and no code was tried.
-Subject: Index changes: schema leases, jobs and uniqueness.
+Subject: Migrations and DDL in blocks.
 
 We looked again at what [1033](1033-what-a-schema-change-waits-for.md) and [1543](1543-a-query-ran-a-newer-cascade.md) left.
 

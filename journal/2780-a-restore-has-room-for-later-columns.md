@@ -1,7 +1,7 @@
 # A restore has room for later columns
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check ([2479](2479-a-row-that-is-too-wide-to-restore.md)). A row near 8 MB gained a column with a default, and its restore refused it with 54000.
 

@@ -1,7 +1,7 @@
 # COPY takes long arrays in pieces
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 **Found by** an independent check ([2479](2479-a-row-that-is-too-wide-to-restore.md)). On a node of 512MB, an array of 6.4 MB failed every backup with 53200.
 

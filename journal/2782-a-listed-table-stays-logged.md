@@ -1,7 +1,7 @@
 # A table that a publication lists stays logged
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 **Found by** an independent check. After `SET UNLOGGED`, a listed table's changes stopped without a word.
 

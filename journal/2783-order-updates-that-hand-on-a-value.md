@@ -1,7 +1,7 @@
 # Order the updates that hand on a unique value
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 **Found by** an independent check. The feed sent an update that takes a unique value before the one that gives it up, so a subscriber could not apply it.
 

@@ -1,7 +1,7 @@
 # The feed waited for a pause in DDL
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 **Found by** an independent check. While many sessions made temporary tables, the feed sent nothing.
 

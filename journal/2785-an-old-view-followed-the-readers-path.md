@@ -1,7 +1,7 @@
 # An old view followed its reader's path
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check. In a view of an earlier release, `nextval('ids')` drew from the first `ids` on the reader's `search_path`.
 

@@ -1,7 +1,7 @@
 # A restore gives its user nothing
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Suspected from** a reading of the code: a backup has no `OWNER TO` for what the administrator owns, so the user that restores would own it.
 

@@ -1,7 +1,7 @@
 # A running statement missed a setval
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check. After another session's `setval`, a statement went on using up to 4,096 values that it had drawn ahead.
 

@@ -1,7 +1,7 @@
 # A long array stopped the replay of an increment
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** trying [2781](2781-copy-long-arrays-in-pieces.md) with increments. If a table without a primary key had an array with a long text, an update or a deletion of any of its rows ended the restore with 53200 or 54000.
 

@@ -1,7 +1,7 @@
 # A full catalog had no room for a restore
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. The restore of 10,000 tables ended with 54000 before it had loaded a row.
 

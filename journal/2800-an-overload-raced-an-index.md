@@ -1,7 +1,7 @@
 # An overload and an index that it would change both committed
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check found that the guard of [2605](2605-an-indexed-function-was-bound-again.md) looks only at the copies that its own transaction sees.
 A block makes a closer overload of `m`. Meanwhile another session makes a unique index on `k(v)`, whose body calls `m`. Both commit, and from then on a query computes other values than the index holds.

@@ -1,7 +1,7 @@
 # A parameter beside a `cidr`, and the list of prepared statements
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check found that `net = $1` refused `10.0.0.1/8` with 22P02. The parameter took the column's type, where PostgreSQL compares two `inet`s.
 It is an `inet` now. So is a literal, but only if it is no `cidr`: stored indexes have `cidr` constants in their predicates, and queries must go on matching those. Lists of `IN` and `ANY` are still read as `cidr`.

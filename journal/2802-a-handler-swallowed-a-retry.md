@@ -1,7 +1,7 @@
 # A handler swallowed the error that asks for a retry
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check dropped a column of an audit table while an `INSERT` ran. The audit trigger had `EXCEPTION WHEN OTHERS THEN RETURN NEW`. The statement committed all its rows, and only the first few audit rows.
 

@@ -1,7 +1,7 @@
 # A build across the upgrade ended invalid, and failed writers
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 An independent check upgraded the last node while a unique index on `initcap(name)` was being built. The migration looked only at readable indexes, found nothing to rebuild, and raised the revision.
 The build then ended with an index of the former values. Every insert waited for a second build, and open blocks got 40001.

@@ -1,7 +1,7 @@
 # A write after a block's TRUNCATE was lost
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check had a block copy a table and then truncate it, drop it, or drop the copied column. After that statement had returned, another client's insert was acknowledged, and the block's commit destroyed it. In PostgreSQL that insert waits.
 

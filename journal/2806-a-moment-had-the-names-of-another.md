@@ -1,7 +1,7 @@
 # A restored moment had the names of another
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check swapped two tables' names twice between two incremental backups, and restored a moment between the swaps. Each table's rows were under the other name, and the restore succeeded.
 With `DROP SEQUENCE s; CREATE SEQUENCE s` after the moment, the old sequence got the new one's counter, and repeated numbers.

@@ -1,7 +1,7 @@
 # A harmless statement ended an increment
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check granted a privilege on a schema, wrote rows, and dropped a table by mistake. The moment before the drop could not be restored, though the manual promises it.
 An increment ends at the first change that rows cannot be replayed across. Any record of a schema or database counted as one. So did the hidden column that a failed `ADD COLUMN` leaves.

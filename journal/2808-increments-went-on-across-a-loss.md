@@ -1,7 +1,7 @@
 # Increments went on across an accepted loss
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check backed writes up, made the cluster lose them, and accepted that with `--trust-disk`. The next increment continued the chain, so every later restore mixed the lost writes with those that followed: a debit without its credit.
 

@@ -1,7 +1,7 @@
 # Former members never asked a drained node
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 An independent check was asked to challenge the proofs of [613](613-ask-beyond-the-members-before-a-cold-start.md) and [1012](1012-two-old-disks-of-three.md).
 

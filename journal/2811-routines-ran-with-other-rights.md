@@ -1,7 +1,7 @@
 # Routines ran with other rights than in PostgreSQL
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check found three places that run a user's code, and lacked a step that the others have.
 

@@ -1,7 +1,7 @@
 # A name that was chosen for a key was taken meanwhile
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 In CI, seed 1799500534012 of the simulation failed at 54b374d0. A `CREATE TABLE` got 42P07 for the name of its primary key, which nobody had written.
 

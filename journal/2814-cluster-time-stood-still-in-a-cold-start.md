@@ -1,7 +1,7 @@
 # Cluster time stood still in a cold start, and a lease with it
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 Seed 1799600000133 of the simulation failed at 58acb3e0: a node served 10.5 s after it had been cut off from etcd, with a lease of 10 s.
 

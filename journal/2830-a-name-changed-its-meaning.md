@@ -1,7 +1,7 @@
 # A name changed its meaning under a transaction
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check added a column, backfilled it, dropped the old one and gave the new one its name. A `REPEATABLE READ` block that had read the table then read NULLs, and so did a cursor's `STABLE` function. A block that had locked a row in dollars wrote dollars into the cents. A replaced view did the same, and a call that only read saw both sides of `USING v * 100`.
 

@@ -1,7 +1,7 @@
 # Write skew across a swap of tables
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check had a `SERIALIZABLE` block read a table, which a migration then swapped for a copy. A second block wrote the copy and read what the first went on to write. Both committed.
 

@@ -1,7 +1,7 @@
 # An open insert missed a volatile default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check added a column with `DEFAULT gen_random_uuid()` beside an open insert, and then dropped or changed the default. The row committed with NULL, or with the later default.
 

@@ -1,7 +1,7 @@
 # A backfill after SET DEFAULT missed an open insert
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check ran `ADD COLUMN`, `SET DEFAULT` and a backfill of the NULLs beside an open insert, which then committed a NULL. In PostgreSQL each `ALTER` waits for it.
 

@@ -1,7 +1,7 @@
 # A block did not see its rows in a retyped table
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check had a block insert into an empty table, whose column another block then retyped. The first block's query succeeded without its row, and only its `COMMIT` failed. Another's `TRUNCATE` did the same.
 

@@ -1,7 +1,7 @@
 # A draw beside a restart was given again
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check. A block restarted a sequence, or turned a serial into an identity. Another session drew a value before the commit, and the new counter gave it again. PostgreSQL makes that session wait.
 

@@ -1,7 +1,7 @@
 # Issuing dropped the old authority too early
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 **Found by** an independent check. While an authority was being replaced, `certs node` overwrote a node's `ca.crt`, which had both, with the new one's. After a restart that node would refuse its peers.
 

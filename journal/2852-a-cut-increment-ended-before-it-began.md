@@ -1,7 +1,7 @@
 # A cut increment ended before it began
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check. After all nodes had restarted, a backup was said to cover "12:26:55 to 12:26:54", and a time just before a `DROP` was refused with no remedy.
 

@@ -1,7 +1,7 @@
 # An arriving replica is no copy
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 **Found by** an independent check. A lone node was growing into a cluster, and restarted with a corrupt store. It set the only copy aside, and its shard waited for ever.
 

@@ -1,7 +1,7 @@
 # More small differences from PostgreSQL
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 Independent checks found these.
 

@@ -1,7 +1,7 @@
 # The feed did not know the unique keys of a commit's time
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 **Found by** an independent check. A late consumer got the update that takes a unique value before the one that gives it up, if the index had since been replaced by a like one. So did any consumer if the same transaction dropped the index.
 

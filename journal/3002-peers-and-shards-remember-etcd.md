@@ -1,7 +1,7 @@
 # Peers and shards remember the operator's etcd too
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 **Found by** a reading of the code, in [2433](2433-nodes-served-an-old-snapshot-of-etcd.md). A node on an empty disk, or in its first start after an upgrade, served an old snapshot of the etcd of `--etcd`.
 

@@ -1,7 +1,7 @@
 # A node that was meant to be alone joined a cluster
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 **Found by** a reading of the code, in [2435](2435-a-second-cluster-joined-the-first.md). A new node with `--etcd` and no other node in `--join` joined whatever cluster that etcd held, and could be given its rows.
 

@@ -1,7 +1,7 @@
 # A setval waited for values that nobody held any longer
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check of [2787](2787-a-running-statement-missed-a-setval.md). Once another node had drawn several values in one call, every later `setval` was a job, and so waited for the lease of a node that had just died.
 

@@ -1,7 +1,7 @@
 # A rival's trace went with its index
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** Independent checks found it, and [2701](2701-a-commit-confirms-its-free-keys.md) and [2703](2703-a-unique-value-stays-locked-across-a-reindex.md) left it open. A block inserts a key, and a rewrite or a new index leaves its lock behind.
 A rival takes the key there and gives it up. Both committed if that index was then replaced in turn, if the block truncated the table, or if the retention passed.

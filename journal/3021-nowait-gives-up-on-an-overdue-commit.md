@@ -1,7 +1,7 @@
 # NOWAIT gives up on an overdue commit
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed, and the cause,** are in [2709](2709-nowait-and-a-commit-in-doubt.md).
 

@@ -1,7 +1,7 @@
 # A failover fails an insert that is older than the retention
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed.** It is a cost of [2701](2701-a-commit-confirms-its-free-keys.md), known from a reading of the code. A block inserts, its shard fails over, another deletes some other row, and the retention passes. The commit gets 40001.
 

@@ -1,7 +1,7 @@
 # A LATERAL UNION ALL kept its old values after a wait
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **Found by** an independent check of [2504](2504-lateral-values-after-a-wait.md). `FOR UPDATE` returned a row's new version beside `LATERAL` values from the old one.
 

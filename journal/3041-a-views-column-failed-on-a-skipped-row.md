@@ -1,7 +1,7 @@
 # A view's column failed on a row that its reader skips
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check ([2501](2501-conditions-guard-each-other.md)). With `ref::int AS id` in a view, `CASE WHEN kind = 'user' THEN id END` got 22P02. So did a join that drops the other rows.
 

@@ -1,7 +1,7 @@
 # A condition on current_setting was no guard
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check ([2501](2501-conditions-guard-each-other.md)). `ref::int > 0 AND kind = current_setting('my.kind')` got 22P02 on rows of other kinds.
 

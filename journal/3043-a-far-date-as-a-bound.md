@@ -1,7 +1,7 @@
 # A far date failed as the bound of a scan
 
 Status: superseded by [4401](4401-a-comparisons-cast-does-not-fail.md).
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check ([2854](2854-more-small-differences.md)). `at < date '300000-01-01'` got 22008 on an indexed `timestamptz`.
 

@@ -1,7 +1,7 @@
 # An old view's name without a cast followed the reader's path
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** a check of [2785](2785-an-old-view-followed-the-readers-path.md). In `ARRAY['t'::regclass] && '{t}'`, the second `t` was the first on the reader's `search_path`.
 

@@ -1,7 +1,7 @@
 # Casts of addresses get a revision
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Upgrades (bug).
 
 **Found by** an independent check ([2509](2509-small-differences-in-queries.md)). `::1.2.3.4` printed as `::102:304`, and `cidr '224'` had 8 bits, so that it did not contain `239.1.1.1`.
 

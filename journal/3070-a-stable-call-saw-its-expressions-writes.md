@@ -1,7 +1,7 @@
 # A STABLE call saw the writes of its own expression
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: `RETURN mark() + marked()` counted the row that `mark` had just inserted.
 

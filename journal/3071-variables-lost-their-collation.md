@@ -1,7 +1,7 @@
 # Variables lost COLLATE "C"
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: `lower` of a parameter changed `É`, although the argument was a column with `COLLATE "C"`. Only `NEW` and `OLD` carried a collation.
 

@@ -1,7 +1,7 @@
 # TG_ARGV began at 1 after an operation
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: `(coalesce(TG_ARGV, '{}'))[1]` gave the first argument. Where an array begins is part of its type here, and most operations dropped that.
 

@@ -1,7 +1,7 @@
 # A stored ROW went by position after its table had changed
 
 Status: superseded by [4350](4350-ddl-compares-what-a-text-means.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: after `ALTER TABLE r DROP b, ADD d text`, the body `RETURN ROW('b', 'c')::r` gave `b` to the column `c`. After either command alone, the call failed.
 

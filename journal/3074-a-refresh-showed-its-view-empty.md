@@ -1,7 +1,7 @@
 # A function found a materialized view empty during its REFRESH
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. `REFRESH` truncates the view and then runs its query. In PostgreSQL a function in that query reads the old rows.
 

@@ -1,7 +1,7 @@
 # An unneeded subquery ran a writing function
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: `WHERE id > 0 OR (SELECT mark()) = 1` wrote, although no row needed the subquery. An uncorrelated subquery is folded before a scan, so that shards can apply the filter.
 

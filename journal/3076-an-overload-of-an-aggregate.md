@@ -1,7 +1,7 @@
 # An overload of an aggregate was passed over
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: `count(s)` ran the aggregate, although a user had defined `count(text)`. The binder chose by name. So it did for functions that return sets, such as `unnest`.
 

@@ -1,7 +1,7 @@
 # A trigger hid a duplicate
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. An `INSERT` wrote a duplicate, the `BEFORE` trigger of its next row deleted one of the two, and the check at the statement's end found nothing.
 

@@ -1,7 +1,7 @@
 # A constraint that a function had dropped judged its caller
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. A statement keeps the definition that it began with. `ALTER TABLE` in its function gets 55006, but `DROP FUNCTION ... CASCADE` reached a check without naming the table.
 

@@ -1,7 +1,7 @@
 # A function in an argument of EXECUTE got 42883
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. The arguments were bound without routines, and computed without a session.
 

@@ -1,7 +1,7 @@
 # A dump or a restore could still redirect a call
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** a reading of the code, and left open in [2469](2469-restored-calls-keep-their-routines.md).
 

@@ -1,7 +1,7 @@
 # A RETURN body took its argument's collation
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: a unique index on such a function admitted a duplicate.
 

@@ -1,7 +1,7 @@
 # A subquery in coalesce lost its index
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check: `coalesce(x, (SELECT f()))` was no longer the key of an index or a hash join.
 

@@ -1,7 +1,7 @@
 # An overload of generate_series got XX000
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: `generate_series(date, date)` failed in the planner.
 

@@ -1,7 +1,7 @@
 # Right uses of TG_ARGV were refused
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check: since 3072, `ANY (TG_ARGV::int[])`, `unnest(TG_ARGV::int[])` and a subscript of `y || TG_ARGV` got 0A000.
 

@@ -1,7 +1,7 @@
 # An open insert kept a replaced default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check replaced a default beside an open insert, and updated all rows to the new one. The insert then committed with the old one ([2833](2833-a-backfill-missed-an-open-insert.md)). During an upgrade, a row that lacked a volatile default got the later one, or NULL ([2832](2832-an-open-insert-missed-a-volatile-default.md)).
 

@@ -1,7 +1,7 @@
 # A commit under an old name followed a read under the new
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 [2700](2700-a-commit-after-a-rename.md) left that a node which is behind can commit under a table's old name until the rename returns. A reading of the code showed that this can lose a write. The renaming client is safe. But another finds the new name at once, and its copy lacks the row that a later `DROP` destroys.
 

@@ -1,7 +1,7 @@
 # Stacked views that were made again failed their readers
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check dropped a view and the one under it, and made both again with the same queries. A block that had read the upper one got 40001. [2830](2830-a-name-changed-its-meaning.md) had caused that, by comparing the ids of what a view reads.
 

@@ -1,7 +1,7 @@
 # An open write missed a trigger or a default that came and went
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check added a column, kept it in step by a trigger, backfilled it, and dropped the trigger and the old column. An insert that had been open throughout then committed without its value. A default that was set and dropped again did the same.
 

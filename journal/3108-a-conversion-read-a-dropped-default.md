@@ -1,7 +1,7 @@
 # An open insert was converted from a dropped default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check added a serial column beside an open insert, used it in another column's `USING`, and dropped it. The insert committed with NULL in the converted column.
 

@@ -1,7 +1,7 @@
 # An open insert outlasted the move of a column
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check added a column beside an open insert, copied another into it, and dropped that. The insert committed, and its value was in no column. [2830](2830-a-name-changed-its-meaning.md) noticed that only while the new column had the old one's name.
 

@@ -1,7 +1,7 @@
 # A waiting TRUNCATE deadlocked with a migration
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check had a block read a table while another block's `TRUNCATE` waited for it. Its next DDL got 40P01. Since [3100](3100-a-blocks-truncate-locks-its-table.md), the `TRUNCATE` held the due lock while it waited for the real one.
 

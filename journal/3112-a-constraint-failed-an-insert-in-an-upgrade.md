@@ -1,7 +1,7 @@
 # A new constraint failed an insert during an upgrade
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Upgrades (bug).
 
 An independent check added a column with a volatile default and then a unique constraint, beside an open insert during an upgrade. The insert got 40001, since [3103](3103-an-open-insert-kept-a-replaced-default.md) took any second revision for a replaced default.
 

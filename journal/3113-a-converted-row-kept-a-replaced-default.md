@@ -1,7 +1,7 @@
 # A converted row kept a replaced default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check changed a column's type, replaced its default and backfilled, beside an open insert. That committed the old default, since the commit compared the converted value, 1.00, with the constant 1.
 

@@ -1,7 +1,7 @@
 # A copied row lost a new or wider column
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a worker copied whole rows while another client added a column to both tables and wrote to it. The copy lacked the value, and nobody got an error.
 

@@ -1,7 +1,7 @@
 # Each statement of a routine had its own statement_timestamp
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **How it showed.** In an independent check an audit trigger gave five times to the rows of one statement.
 

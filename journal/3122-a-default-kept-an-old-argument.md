@@ -1,7 +1,7 @@
 # A column's default kept a function's old default argument
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **How it showed.** In an independent check `DEFAULT vat()` stored 19 after `CREATE OR REPLACE` had made the parameter's default 21.
 

@@ -1,7 +1,7 @@
 # A cascade into a block's own rewrite always failed
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a `REPEATABLE READ` block rewrote a child table and deleted a parent. It got 40001 on every try, with no rival.
 

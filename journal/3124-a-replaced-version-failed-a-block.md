@@ -1,7 +1,7 @@
 # A replaced version of a row failed a block after a rewrite
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check a block inserted a NULL and then updated it. Another rewrote the table with `SET NOT NULL`, and the `COMMIT` got 23502, which no client retries.
 

@@ -1,7 +1,7 @@
 # A prepared statement kept all of a name that had been cut
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 An independent check, which had passed at 32c6bd69, took a node of 512MB to 1.5 GB. It prepared statements with names of 10 MB.
 

@@ -1,7 +1,7 @@
 # A duplicate of a row that the statement had locked was called a conflict
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 An independent check found that `INSERT INTO t SELECT * FROM t WHERE id = 1 FOR UPDATE` gave 40001 every time, with no other client. A client that retries never ends. PostgreSQL gives 23505.
 

@@ -1,7 +1,7 @@
 # Two DDL statements in one message counted as an open block
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check filled the quota for private catalogs with open blocks. A lone DDL statement still ran, from the reserve, but two in one message got 53200.
 

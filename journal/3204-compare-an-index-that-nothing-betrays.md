@@ -1,7 +1,7 @@
 # The upgrade left a spoiled index that the catalog did not betray
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Upgrades (bug).
 
 **Found by** a reading of the code, as a limit of [2403](2403-indexes-in-doubt.md). On 32c6bd69, convert the text `'now'` in an indexed column, rewrite the table for another column, and delete the row.
 The index keeps its entry. The second rewrite has erased the first one's conversions, so the upgrade trusted that index for good.

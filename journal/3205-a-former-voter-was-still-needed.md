@@ -1,7 +1,7 @@
 # A node was shown as no voter, or drained, while the time quorum still counted on it
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 **How it showed.** An independent check waited until `ledgerline.nodes` showed etcd's voters in the zones a, a, b, b and c, and then killed zone a. Every statement got 57P03 from then on.
 

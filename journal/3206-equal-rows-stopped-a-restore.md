@@ -1,7 +1,7 @@
 # Many equal rows stopped the restore of an increment
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check deleted 16,000 equal rows of 5 KB from a table without a key. The increment was taken and verified, but every restore ended with 54000.
 

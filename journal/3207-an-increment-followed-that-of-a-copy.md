@@ -1,7 +1,7 @@
 # An increment followed one that was taken from a copy
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check copied a lone node's directory, and ran `backup --incremental` once against the copy. The original's next run went on from there. The restore had the copy's row, and lacked the original's.
 

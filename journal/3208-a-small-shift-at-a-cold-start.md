@@ -1,7 +1,7 @@
 # `restore --at` was off by up to half a second after a restart
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check restarted all nodes between two increments, after about a second. A restore to a time before that lacked a confirmed row, or had a later deletion.
 

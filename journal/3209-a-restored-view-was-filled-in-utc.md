@@ -1,7 +1,7 @@
 # A restore filled materialized views in UTC
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check set a database's time zone, and made a view of sums by day. After a restore the sums lay on other days.
 

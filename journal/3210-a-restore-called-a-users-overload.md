@@ -1,7 +1,7 @@
 # A restore called a user's overload, as a superuser
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check had an ordinary user define `setval(text, int, boolean)`. That matches the restore's own call better than the built-in function does. It ran with the privileges of whoever restored, and no sequence was set.
 

@@ -1,7 +1,7 @@
 # An earlier backup's enum was restored as a built-in type
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check made an enum named `tsvector` on 32c6bd69. Its column came back with the new built-in type, and the value `q` as `'q'`. An enum named `bit` fared no better.
 

@@ -1,7 +1,7 @@
 # `status` was healthy while a removed node still voted
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 An independent check removed a dead node of three, as `status` advised. `status` then exited with 0. One crash of another node stopped the cluster, whose member of etcd waited for the removed one.
 

@@ -1,7 +1,7 @@
 # `status` misadvised an empty node whose `--join` was gone
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 An independent check added a node through another, removed that other, and emptied the first one's disk. Its usual command then waited for ever, and `status` advised that command, or `init`.
 

@@ -1,7 +1,7 @@
 # No shard could be split after 20,000 dropped indexes
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Placement and leadership (bug).
 
 An independent check truncated a table of 50 indexes 400 times. Every split was then rolled back, and stopped its shard for five seconds first.
 

@@ -1,7 +1,7 @@
 # A restore replaced a function of the same name
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check restored into a cluster that had a function with the name of one in the backup. The restore replaced its body, and said nothing.
 

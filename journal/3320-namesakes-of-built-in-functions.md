@@ -1,7 +1,7 @@
 # A user's function was taken for a built-in one of its name
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** a reading of the code, which named seven places that go by a name alone.
 

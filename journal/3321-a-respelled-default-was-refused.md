@@ -1,7 +1,7 @@
 # A parameter's default that was only respelled was refused
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. `CREATE OR REPLACE FUNCTION` with `'a'::text` in place of `'a'` got 2BP01 if a column's default called the function.
 

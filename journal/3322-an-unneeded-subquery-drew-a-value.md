@@ -1,7 +1,7 @@
 # An unneeded subquery drew from a sequence
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. `WHERE coalesce(v, (SELECT nextval('s'))) > 0` drew a value although no `v` was NULL.
 

@@ -1,7 +1,7 @@
 # Parts of a statement had times of their own
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** a reading of the code after [3121](3121-a-routines-statement-time.md). In a routine, `ADD COLUMN ... DEFAULT statement_timestamp()` stored a later time than the client's statement had. An argument of `EXECUTE` had an earlier one than the prepared statement.
 

@@ -1,7 +1,7 @@
 # A view's column with a subquery or a user's function failed on a skipped row
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check, and left open in [3041](3041-a-views-column-failed-on-a-skipped-row.md).
 

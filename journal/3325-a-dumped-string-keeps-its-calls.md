@@ -1,7 +1,7 @@
 # A dumped recursive body could be redirected
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** a reading of the code, and left open in [3080](3080-dumps-keep-their-calls.md). A dump has a `RETURN` body that needs itself as a string, whose call of `f(anyelement)` a closer overload then took.
 

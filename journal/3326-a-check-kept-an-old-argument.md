@@ -1,7 +1,7 @@
 # A check kept a function's old default argument
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. `CHECK (fits(x))` accepted a row for which `fits(x)` was false, after the default of a parameter had been replaced.
 

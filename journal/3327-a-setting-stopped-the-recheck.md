@@ -1,7 +1,7 @@
 # A subquery that read a setting was not checked again as a join
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **Found by** an independent check. After a wait for a lock, `FOR UPDATE` returned a new row beside old `LATERAL` values, and `UPDATE ... WHERE EXISTS` changed other rows than in PostgreSQL, if the subquery called `current_setting`.
 

@@ -1,7 +1,7 @@
 # A trigger's condition saw what its statement had written
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. `WHEN (is_new(NEW.buyer))` never held after an insert, since the `STABLE` function saw the new row.
 

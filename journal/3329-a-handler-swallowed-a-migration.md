@@ -1,7 +1,7 @@
 # A trigger's statement did not fit the schema after a migration
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. One transaction dropped a column from a table and its archive while a `DELETE` ran. The trigger's `INSERT INTO archive SELECT OLD.*` got 42601. With `EXCEPTION WHEN OTHERS`, the rows ended in neither table.
 

@@ -1,7 +1,7 @@
 # A handler caught an outage
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. While a shard had no majority, `EXCEPTION WHEN OTHERS` caught its 57P03. A function returned its fallback for a row that exists, and an `UPDATE` committed without its trigger's write.
 

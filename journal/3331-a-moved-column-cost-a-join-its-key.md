@@ -1,7 +1,7 @@
 # A moved column cost a join its key
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check of [3324](3324-costly-columns-move-too.md). `JOIN u ON u.id = coalesce(v.alt, v.col)` scanned all of `u` if the view's column called a user's function. With `current_setting` it became a nested loop, and timed out.
 

@@ -1,7 +1,7 @@
 # A handler ended the error of an outdated row
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. A migration gave a table and its archive a `NOT NULL` column while a `DELETE` ran. `OLD` lacked it, the trigger's handler caught 23502, and the row was in neither table.
 The same check found the reverse: a read-only block got 40001 for catching an unset setting's 42704, beside an `ADD COLUMN`.

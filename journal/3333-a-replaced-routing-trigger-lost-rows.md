@@ -1,7 +1,7 @@
 # A replaced trigger that routes rows lost them
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. A `BEFORE INSERT` trigger wrote each row to another table, under a handler, and returned NULL. A migration gave it another function, and made a column there `NOT NULL`. A running `INSERT` was acknowledged without its later rows.
 

@@ -1,7 +1,7 @@
 # A function took another table's row
 
 Status: superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check of [3320](3320-namesakes-of-built-in-functions.md). With a user's `to_json(r a)`, `to_json(b)` called that function on a row of `b`. `f(a)` beside `f(b)` gave 42725.
 

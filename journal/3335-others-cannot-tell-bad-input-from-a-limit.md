@@ -1,7 +1,7 @@
 # OTHERS cannot tell all bad input from our limits
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check of [3400](3400-others-caught-our-limits.md). It is open, in both directions.
 

@@ -1,7 +1,7 @@
 # A reader of past definitions saw a commit before its record
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 A reading of the code found this with [3216](3216-the-feed-lacked-writes-before-a-truncate.md). A block updated a table and truncated it. A superuser who set `past_definitions` and took the present moment, between the block's rows and its install, read the updated rows.
 

@@ -1,7 +1,7 @@
 # An increment that ended within a commit lost a dropped sequence's value
 
 Status: superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md).
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 A reading of the code suspected this, and it repeats without any race. A block wrote a table, truncated it, and made another with rows. Then a sequence was dropped.
 The next backup warned, and a restore to a moment before the block gave out numbers that its rows already had.

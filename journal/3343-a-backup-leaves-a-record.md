@@ -1,7 +1,7 @@
 # An increment followed a plain backup of a copy
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check found what [3207](3207-an-increment-followed-that-of-a-copy.md) had left. A backup without `--incremental` leaves no slot, so nothing told the original from a copy of a lone node.
 An unfinished backup of the copy could likewise be finished from the original, with tables of both.

@@ -1,7 +1,7 @@
 # A lost manifest looked like an interruption
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check removed the last increment's manifest. `backup verify` passed, and a restore gave the rows of the run before, without a word. The same held for a later full backup.
 

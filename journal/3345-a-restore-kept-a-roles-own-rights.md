@@ -1,7 +1,7 @@
 # A restore kept the rights of a role that existed
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check restored into a cluster that had a role of the backup's. It got the backup's password, `LOGIN` and `SUPERUSER`, but kept its own `CREATEDB` and memberships, and with those the right to read restored tables.
 A membership in the opposite direction also made the backup's own fail as a circle.

@@ -1,7 +1,7 @@
 # status called a running node down
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 An independent check let a node's certificate expire, and gave another `--certs` in a plain cluster. `status` called both down, and advised to start them as usual.
 It gave that advice beside the one about `--join` too, for a node with an empty directory, and its `init` command lacked `--certs`.

@@ -1,7 +1,7 @@
 # A backup lacked a routine with a sequence in a default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check made a function whose parameter defaults to `nextval`. The backup passed `verify`, and had no trace of the function, nor of those whose defaults call it.
 

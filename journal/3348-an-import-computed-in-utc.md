@@ -1,7 +1,7 @@
 # An import computed in UTC
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check imported a database whose zone was Tokyo's. A materialized view of sales by day had other days, and a check on the local hour failed the import for good.
 

@@ -1,7 +1,7 @@
 # A restore heeded its session's output style
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check restored increments with `IntervalStyle` or `bytea_output` set for its session. A table without a key kept its deleted and old rows, and the error blamed the backup.
 

@@ -1,7 +1,7 @@
 # Rows without a key ran together alike
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check deleted the row (11, 1) from a table without a key, beside 200,000 copies of (1, 11). The increment verified, but its restore took minutes and failed with 54000.
 

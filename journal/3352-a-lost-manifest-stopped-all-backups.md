@@ -1,7 +1,7 @@
 # A full backup's lost manifest stopped all later backups
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check removed the manifest of a chain's later full backup, and let the changes expire. Every further run said that the directory was not empty, and named a sound file of the first backup.
 

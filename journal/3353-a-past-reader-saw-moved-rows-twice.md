@@ -1,7 +1,7 @@
 # A reader of past definitions saw moved rows twice
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 A reading of the code found this. A block copied a table's rows to an archive, and truncated or dropped the table. At a moment between its rows and its install, `past_definitions` showed them in both.
 

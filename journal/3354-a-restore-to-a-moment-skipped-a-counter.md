@@ -1,7 +1,7 @@
 # A restore to a moment skipped a sequence's counter
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 A reading of the code suspected that `restore --at` would call a user's `setval`, since the history's statement does not name a schema. That was wrong: the restore adds `pg_catalog` to every such call.
 

@@ -1,7 +1,7 @@
 # A dump had a routine before the serial in its default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check gave a parameter the default `nextval('t_id_seq')`. `pg_dump` put the routine first, and PostgreSQL refused it.
 

@@ -1,7 +1,7 @@
 # An index came and went while a block's node had no lease
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 **How it showed.** A reading of [3020](3020-a-block-looks-in-each-index-that-it-leaves.md) suspected it, and an independent check found it too. A block takes a unique value, and its node loses its lease. Meanwhile a rival takes the value and gives it up.
 Both committed if the rival came between a rewrite and a `REINDEX`, or between a replacement and a rewrite. After a pause, which also loses the lock, two `REINDEX`es were enough.

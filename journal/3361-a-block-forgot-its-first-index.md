@@ -1,7 +1,7 @@
 # A block that had lost its lock forgot its first index
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 An independent check had a block lose its lock on a unique value, which a rival then took and gave up. A `REINDEX` followed, then any statement of the block, and then a new index in place of the rebuilt one. Both committed.
 

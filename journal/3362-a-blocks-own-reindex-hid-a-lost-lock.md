@@ -1,7 +1,7 @@
 # A block's own REINDEX hid a lost lock
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 An independent check had a block lose its lock on a unique value, which a rival then took and gave up. The block went on to rebuild or drop that index itself, and committed.
 

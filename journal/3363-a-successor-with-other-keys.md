@@ -1,7 +1,7 @@
 # A successor with other keys was not taken for one
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Index changes: schema leases, jobs and uniqueness (bug).
 
 An independent check replaced a unique index on `email` by one on `lower(email)`, beside a block that had taken a value. A rival took the value and gave it up, and both committed, with no fault.
 So it went from `(tenant, email)` to `(email)`, and with the same index after the column had been widened.

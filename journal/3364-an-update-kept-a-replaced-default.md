@@ -1,7 +1,7 @@
 # An open update committed a replaced default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check found it, and [3114](3114-other-heirs-of-a-dropped-table.md) left it open. A block sets a column to `DEFAULT`. Another replaces the default, and updates the rows that have the old one, among which it does not see this row. The block then committed the old default.
 

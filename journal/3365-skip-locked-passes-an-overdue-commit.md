@@ -1,7 +1,7 @@
 # A scan with SKIP LOCKED waited for an overdue commit
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 **How it showed, and the cause,** are in [3021](3021-nowait-gives-up-on-an-overdue-commit.md), which left it open.
 

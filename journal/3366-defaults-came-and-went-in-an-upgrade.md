@@ -1,7 +1,7 @@
 # An open insert missed a default during an upgrade
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Upgrades (bug).
 
 Independent checks found it, and [3107](3107-a-trigger-came-and-went.md) and [3112](3112-a-constraint-failed-an-insert-in-an-upgrade.md) left it open. While some node was old, an open insert did not notice a default that was set and dropped again. It also got the later of two volatile defaults.
 

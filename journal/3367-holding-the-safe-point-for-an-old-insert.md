@@ -1,7 +1,7 @@
 # Holding the safe point for an old insert costs too much
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 A failover can fail a block that only inserts and is older than the retention ([3022](3022-a-failover-fails-an-old-insert.md)). It is still open: `TestKnownBugAFailoverFailsAnInsertThatIsOlderThanTheRetention`.
 

@@ -1,7 +1,7 @@
 # A late SET CONSTRAINTS hid a given-up value
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Foreign keys and constraints (bug).
 
 An independent check had two blocks take and give up one value of a deferrable constraint, which was replaced between them. Both committed if either then deferred the constraint.
 

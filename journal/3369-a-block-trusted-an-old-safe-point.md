@@ -1,7 +1,7 @@
 # A block trusted its node's old safe point
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check cut a block's node off from etcd for longer than its lease and the retention. A rival had taken the block's value in a new index and given it up, and that trace was collected. The block committed as soon as the lease was back. It showed with a fault switch, and never with real cuts.
 

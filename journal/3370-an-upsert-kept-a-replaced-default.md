@@ -1,7 +1,7 @@
 # An upsert or a reinsert committed a replaced default
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check of [3364](3364-an-update-kept-a-replaced-default.md) found two more ways for an open block to commit a default that another had replaced and backfilled, or a NULL in a column that had got its first. One is `ON CONFLICT DO UPDATE SET v = EXCLUDED.v`, where the insert leaves `v` out. The other is a `DELETE` and an `INSERT` of one key.
 

@@ -1,7 +1,7 @@
 # One of two members ends an epoch
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 **How it showed.** CI found it ([2310](2310-how-near-the-cluster-tests-run-to-their-limits.md)). A third node votes in etcd about a second before the time quorum takes it in. If one of the other two failed in that second, no statement ran until it returned, although etcd and every shard had a majority.
 

@@ -1,7 +1,7 @@
 # A drop stopped every full node
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 **How it showed.** An independent check had another program take the last byte of all three disks, deleted some rows, and dropped a large table. Every node restarted itself to apply the drop, and none came back. A lone node stayed up, but never freed the space. 32c6bd69 does the same.
 

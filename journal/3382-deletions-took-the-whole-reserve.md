@@ -1,7 +1,7 @@
 # Deletions took the whole reserve
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 **How it showed.** An independent check inserted until it got 53100, deleted the rows in batches, and dropped the table. The cluster never took a write again. No fault was needed.
 

@@ -1,7 +1,7 @@
 # A disk without inodes counted as hung
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 An independent check used up the inodes of three disks. Inserts went on until the store needed a file, and then hung. Reads got 57P03, and `status` advised an empty directory.
 

@@ -1,7 +1,7 @@
 # Status did not name lost writes
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Security and operations (bug).
 
 An independent check put all replicas of a shard back on old disks. The shard rightly stayed down, but `status` said only that it had no leader. The cause and the way out were in the logs alone.
 

@@ -1,7 +1,7 @@
 # One cut link fails statements
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Transactions, isolation and locks (bug).
 
 An independent check cut the link between two of five nodes. For as long as that lasted, each failed statements on the shards that the other led. Both were ready, and `status` was content. No answer was wrong.
 

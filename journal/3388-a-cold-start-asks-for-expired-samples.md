@@ -1,7 +1,7 @@
 # A cold start asks for expired samples
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 **How it showed.** CI ran the simulation's kept seed 1799600000133 at 91fec8d8, where it takes another course than before. A node served 10.3 s after it had been cut off from etcd, with a lease of 10 s. No answer was wrong.
 

@@ -1,7 +1,7 @@
 # What the last check of these fixes left
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Fault tests and the checker (bug).
 
 An independent check read the change from 91fec8d8 to bb55cf81, and ran it beside f4fe4ef6. It found no regression that loses data, and three older bugs. It left them open. [3511](3511-an-old-row-lacked-a-dropped-column.md) has since fixed the first and [3510](3510-ddl-stopped-a-chain-of-backups.md) the third; [3512](3512-a-rewrite-sends-no-dropped-column.md) has the second.
 

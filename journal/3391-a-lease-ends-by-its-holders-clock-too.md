@@ -1,7 +1,7 @@
 # A lease ends by its holder's clock too
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 **How it showed.** CI ran the simulation's kept seed 1270 at 0ec0c02b. A node served 2.4 s after it had been cut off from etcd, with a lease of 2 s. No answer was wrong.
 

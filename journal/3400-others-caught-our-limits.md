@@ -1,7 +1,7 @@
 # A handler for OTHERS caught our own limits
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. A function that called the missing `txid_current()` returned its handler's fallback. A trigger would have lost its write in the same way, also on a node that is short of memory or disk.
 

@@ -1,7 +1,7 @@
 # A handler ended an error of outdated code
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** a reading of the code, after [3329](3329-a-handler-swallowed-a-migration.md). A migration made an archive's column `NOT NULL`, or renamed an enum's label, and replaced the trigger's body to match. A running `DELETE` went on with the old body, whose handler caught 23502 or 22P02. The row was in neither table.
 

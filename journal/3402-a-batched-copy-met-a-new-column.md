@@ -1,7 +1,7 @@
 # A batched COPY ended at a new column
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 **Found by** an independent check. A batched `COPY t FROM STDIN` got 0A000 after another's `ADD COLUMN`, where PostgreSQL's `ALTER TABLE` would have waited.
 

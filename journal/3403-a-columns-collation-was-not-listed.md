@@ -1,7 +1,7 @@
 # The information schema lacked a column's collation
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check. `information_schema.columns.collation_name` was NULL for a column with `COLLATE "C"`.
 

@@ -1,7 +1,7 @@
 # Two corners still differ from PostgreSQL
 
 Status: superseded by [4401](4401-a-comparisons-cast-does-not-fail.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. No fix has been tried.
 

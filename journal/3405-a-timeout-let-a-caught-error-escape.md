@@ -1,7 +1,7 @@
 # A timeout let a caught error escape
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. A loop that catches its own 22012 reported that error at its `statement_timeout`, and not 57014, in 47 of 60 runs.
 

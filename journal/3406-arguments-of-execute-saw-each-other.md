@@ -1,7 +1,7 @@
 # An argument of EXECUTE saw another's write
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. In `EXECUTE p(mark(), marks())`, the `STABLE` function counted the row that the first had inserted.
 

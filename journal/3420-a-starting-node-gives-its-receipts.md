@@ -1,7 +1,7 @@
 # A starting node gives its receipts
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 An independent check killed a shard's three replicas, and restarted the gateway that had the receipt of its last insert. The gateway waited for etcd. The replicas then started on disks from before the insert, and in 4 of about 25 trials served without the row. No loss was announced (O19).
 

@@ -1,7 +1,7 @@
 # Real disks count as old after a start on copies
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 An independent check started a shard's three nodes on old copies, and the shard rightly stayed down. It stayed down with two or three of the real disks back, too (O15, O3). `--trust-disk` returned every row, but announced a loss. `32c6bd69` does the same. The bug is open.
 

@@ -1,7 +1,7 @@
 # A frozen node called itself ready
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 An independent check froze all of a node's clocks until its lease had ended, and woke it cut off from the others. `/ready` answered 200 in 8 of 8 trials (O6). Statements failed, as they should.
 

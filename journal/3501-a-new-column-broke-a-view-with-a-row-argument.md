@@ -1,7 +1,7 @@
 # A new column broke a view with a row argument
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check. After `ALTER TABLE users ADD email text`, every read of a view with `full_name(users)` gave 22P02, and so did `REFRESH`.
 

@@ -1,7 +1,7 @@
 # An outer join skipped a user's to_json
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. With a user's `to_json(r users)`, a call on the nullable side of an outer join ran the built-in function, and so showed columns that the user's hides. f4fe4ef6 gave 0A000: it was our regression.
 

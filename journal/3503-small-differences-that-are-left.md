@@ -1,7 +1,7 @@
 # Small differences that are left
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check compared these with PostgreSQL 15. We have tried no fix. Each is a case of `TestKnownBugSomeCornersDifferFromPostgres`.
 

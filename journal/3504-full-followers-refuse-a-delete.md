@@ -1,7 +1,7 @@
 # Full followers refuse a DELETE
 
 Status: current. Open.
-Subject: Bugs that independent checks found.
+Subject: Recovery from old, empty, full and corrupt disks (bug).
 
 **Found by** an independent check. Two disks of three fell just below their reserve, and a `DELETE` of more than a megabyte got 53100 however long it waited. With all three as full, it worked. It is our regression.
 

@@ -1,7 +1,7 @@
 # A backup was resumed from another database
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 **Found by** an independent check of [3510](3510-ddl-stopped-a-chain-of-backups.md). `backup --incremental` with a connection string that named another database deleted an interrupted backup, and blamed DDL. That was our regression.
 

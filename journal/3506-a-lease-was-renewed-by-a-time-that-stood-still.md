@@ -1,7 +1,7 @@
 # A lease was renewed by a time that stood still
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 **How it showed.** Seed 1799540000193 of the simulation, at 1dd59409. Two nodes answered reads for a second while `ledgerline.nodes`, asked elsewhere, showed their leases as expired (P3a). No answer was wrong.
 

@@ -1,7 +1,7 @@
 # What a check of 3506, 3552, 3641 and 3650 found
 
 Status: current. Open.
-Subject: Bugs that independent checks found.
+Subject: Fault tests and the checker (bug).
 
 It found no regression that loses data. We have tried no fix for these, and none has a test.
 

@@ -1,7 +1,7 @@
 # What a check of 3551, 3660, 3670 and 3671 found
 
 Status: current. Open.
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 It found no regression that loses data or answers wrongly. We have tried no fix for these, and none has a test. We keep the fixes behind the three regressions, since each ended a wrong answer.
 

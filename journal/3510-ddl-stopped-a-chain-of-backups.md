@@ -1,7 +1,7 @@
 # One DROP COLUMN stopped a chain of backups
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check ran `backup --incremental` beside migrations. A full backup failed with "cached plan must not change result type", and so did every later run, with another error, until its files were removed.
 

@@ -1,7 +1,7 @@
 # A subscriber skipped an update whose old row lacked a dropped column
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check ran `UPDATE t SET n = v, v = NULL`, `DROP COLUMN v` and an insert in one block, on a table without a key. A PostgreSQL subscriber found no such row, and skipped the update.
 

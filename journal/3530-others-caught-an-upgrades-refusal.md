@@ -1,7 +1,7 @@
 # OTHERS caught the refusal of an upgrade or an invalid index
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** a reading of the code for [3400](3400-others-caught-our-limits.md). A guarded `UPDATE` was skipped in silence while a unique index was invalid. So was a statement with a new function while nodes were being upgraded.
 

@@ -1,7 +1,7 @@
 # OTHERS missed plain bad input
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check ([3335](3335-others-cannot-tell-bad-input-from-a-limit.md)). Since [3400](3400-others-caught-our-limits.md), a lenient function failed on `chr(0)`. It still caught a date that PostgreSQL can read.
 

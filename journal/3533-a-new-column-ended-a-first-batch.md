@@ -1,7 +1,7 @@
 # A new column ended the first batch of a COPY
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 **Found by** a reading of the code for [3402](3402-a-batched-copy-met-a-new-column.md). A `COPY` without a list got 0A000 if a column was added and its first batch had to run again. So did one without batches.
 

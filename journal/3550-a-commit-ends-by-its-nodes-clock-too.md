@@ -1,7 +1,7 @@
 # A commit ends by its node's clock too
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Time (bug).
 
 **How it showed.** A reading of the code: [3391](3391-a-lease-ends-by-its-holders-clock-too.md) left it. No seed has shown it.
 P3a says that a node whose lease has expired refuses writes. The checker takes that to be a period and 100 ms after the node was cut off from etcd.

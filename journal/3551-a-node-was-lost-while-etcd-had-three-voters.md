@@ -1,7 +1,7 @@
 # The simulation lost a node for good while etcd had three voters
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: The control plane: etcd and the elected roles (bug).
 
 **How it showed.** Seed 1799536600349 failed on the code of [3550](3550-a-commit-ends-by-its-nodes-clock-too.md), as one of about 400 fresh seeds. The cluster never served again. No answer was wrong.
 

@@ -1,7 +1,7 @@
 # A block whose CREATE INDEX was skipped kept no writer out
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** Seed 1799536600372 of the simulation failed on the code of [3550](3550-a-commit-ends-by-its-nodes-clock-too.md). A block ran `DROP INDEX IF EXISTS i; CREATE INDEX IF NOT EXISTS i ON t (n)`,
 and then read the table twice. The second read had 19 more rows. In PostgreSQL, `CREATE INDEX` keeps writers out even if it is skipped.

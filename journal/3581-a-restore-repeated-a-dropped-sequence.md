@@ -1,7 +1,7 @@
 # A restore to a moment repeated a dropped sequence
 
 Status: superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md).
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check drew 500 values, dropped the sequence, and restored the moment before. The sequence began at 1. It was in a database without tables.
 

@@ -1,7 +1,7 @@
 # A dump had the bare names of pg_trgm
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check loaded our dump into PostgreSQL, which refused each view and check with `similarity` or `%`. A table with such a check was left out with its rows, and a `RETURN` body failed at each call.
 

@@ -1,7 +1,7 @@
 # An import failed a check that was met in another zone
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check had a source whose default zone was Berlin's, and an application that wrote in UTC. A check on the hour failed the import with 23514. Before [3348](3348-an-import-computed-in-utc.md) that case passed, and the opposite one failed.
 

@@ -1,7 +1,7 @@
 # What a check of the tools left open
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check saw each of these once. We have neither repeated nor tried to fix them, and they have no test.
 

@@ -1,7 +1,7 @@
 # A new column broke a view that passes a subquery's row
 
 Status: superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md).
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check of [3501](3501-a-new-column-broke-a-view-with-a-row-argument.md). After `ADD COLUMN`, a view with `WITH s AS (SELECT * FROM t) SELECT f(s) FROM s` gave 22P02 on every read, and so did `REFRESH`.
 

@@ -1,7 +1,7 @@
 # A prepared COPY TO failed after DDL
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 **Found by** an independent check of the fix in 3510. A named `COPY t TO STDOUT` got 0A000 at each execution after `ADD COLUMN`. PostgreSQL sends the new columns.
 

@@ -1,7 +1,7 @@
 # A field of a function's row could not be grouped by
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check. `SELECT (f(u)).a ... GROUP BY (f(u)).a` gave 42803, and so did `to_json(f(u))::text`. It showed under an outer join, which turned out to have no part in it.
 

@@ -1,7 +1,7 @@
 # Dropping a primary key waits for a locked row
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **Found by** an independent check. `DROP CONSTRAINT t_pkey`, or `DROP COLUMN` of the key, waited for an idle block that had updated one row. Other writers went on. `32c6bd69` does the same.
 

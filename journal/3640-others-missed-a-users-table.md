@@ -1,7 +1,7 @@
 # OTHERS missed a user's missing table
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check of [3535](3535-others-caught-a-missing-overload.md), which caused it. "Delete from `pg_temp.scratch`, or else create it" failed with 42P01. So it did with a table named `pg_payments`.
 

@@ -1,7 +1,7 @@
 # A day of the year was read after a time
 
 Status: superseded by [4400](4400-dates-follow-postgresqls-rules.md).
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check of [3531](3531-others-missed-bad-input.md), which caused it. `'04:05 1999.032'` and `'BC 1999.032'` became dates. PostgreSQL refuses them.
 

@@ -1,7 +1,7 @@
 # A moment had the counter of a later turn
 
 Status: superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md).
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check drew 500 values, made the sequence cycle or descend, and drew more. A restore to the moment before the `ALTER` then repeated values that its rows had.
 

@@ -1,7 +1,7 @@
 # Two more corners of trigrams
 
 Status: current.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 An independent check saw each of these once. We have neither repeated nor tried to fix them, and they have no test.
 

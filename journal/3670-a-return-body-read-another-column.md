@@ -1,7 +1,7 @@
 # A RETURN body read another column
 
 Status: superseded by [4350](4350-ddl-compares-what-a-text-means.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. `f(r t) RETURN r.a` gave 42703 after `RENAME a`, and the new column's value after `ADD a`.
 

@@ -1,7 +1,7 @@
 # A dropped column shifted a view's row
 
 Status: superseded by [4350](4350-ddl-compares-what-a-text-means.md).
-Subject: Bugs that independent checks found.
+Subject: Views, sequences and catalogs (bug).
 
 **Found by** an independent check of [3600](3600-a-new-column-broke-a-subquerys-row.md). A view with `f(s) FROM (SELECT * FROM archive) s`, where `f` takes a row of `t`, gave 22P02 after `t` lost a column. Once `t` gained one, its values were in the wrong fields.
 

@@ -1,7 +1,7 @@
 # Three needless or misleading errors
 
 Status: superseded in part by [4350](4350-ddl-compares-what-a-text-means.md) and [4351](4351-a-row-has-the-type-of-its-fields-table.md). The backup's message is still open.
-Subject: Bugs that independent checks found.
+Subject: SQL, values and keys (bug).
 
 **Found by** an independent check. None gives a wrong answer. All are open, with no test: there was no time to try a fix.
 

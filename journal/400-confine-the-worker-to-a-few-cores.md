@@ -1,6 +1,6 @@
 # Confine the worker process to a few cores at ordinary priority, in place of idle priority on all
 
-Status: current. It changes [250](250-bulk-work-in-a-worker-process.md) and [254](254-a-share-for-each-resource.md). All figures are measured ([raw results](../bench/results/confined-worker.txt)), most of them once.
+Status: superseded by [1980](1980-idle-priority-with-a-yield.md), which keeps this design as its fallback. It changes [250](250-bulk-work-in-a-worker-process.md) and [254](254-a-share-for-each-resource.md). All figures are measured ([raw results](../bench/results/confined-worker.txt)), most of them once.
 
 ## The problem
 

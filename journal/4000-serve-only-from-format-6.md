@@ -1,7 +1,7 @@
 # Serve only from the last release's format
 
 Status: current.
-Subject: Security and operations.
+Subject: Upgrades.
 
 **Problem.** `e213b35d` is released, and writes format 6. Its code still asked in some 70 places whether the cluster had reached that format, and kept
 a second mechanism for the time before: locks on reference marks, stand-ins for `DefaultAt`, and rounds of the time quorum that read no register.

@@ -1,6 +1,6 @@
 # Split a shard by copying it into new Raft groups, and retire the parent
 
-Status: current.
+Status: superseded in part: [2181](2181-a-split-moves-files.md) copies the snapshot as files.
 
 ## The problem
 

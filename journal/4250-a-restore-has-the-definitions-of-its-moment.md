@@ -1,7 +1,7 @@
 # A restore has the definitions and the counters of its moment
 
 Status: current.
-Subject: Security and operations.
+Subject: Backups, restores and undo.
 
 `restore --at` took its rows from the moment, its indexes, views and users from the run before, and its counters from the run after. Independent checks showed what follows from that.
 A role that had been dropped came back with its password, and so did a revoked grant. A unique index that had been finished was missing. A sequence that wrapped after the moment repeated the values of the restored rows.

@@ -1,7 +1,7 @@
 # Sequences have privileges, and are found only on the path
 
 Status: current.
-Subject: Security and operations.
+Subject: Views, sequences and catalogs.
 
 Any user could read and use up a sequence that no column owned, and a `GRANT` on a sequence was accepted and kept nothing. `nextval('n')` also looked in `public`, so a tenant whose schema lacked the sequence took another's numbers.
 The manual said both, but a wrong answer by default is not mended by a note.

@@ -1,7 +1,7 @@
 # DDL compares what a stored text means before and after
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Views, sequences and catalogs.
 
 **The problem.** Views, `RETURN` bodies, parameters' defaults and `WHEN` conditions are stored as text, and bound for each use. So they take fields by name, fill rows by position, and spell out labels and sequences.
 Six checks guessed from a text's spelling whether a change would hurt it ([1460](1460-a-label-with-escapes-in-a-view.md), [1465](1465-a-label-in-an-older-view.md), [3073](3073-a-stored-row-went-by-position.md), [3670](3670-a-return-body-read-another-column.md), [3671](3671-a-dropped-column-shifted-a-views-row.md)).

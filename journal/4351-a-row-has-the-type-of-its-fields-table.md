@@ -1,7 +1,7 @@
 # A row has the type of the table that its fields come from
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Functions and triggers.
 
 **The problem.** Every row was typed as text. A function for `a`'s rows took a variable of `b`, and read its fields by position. `kind(t)` beside `kind(text)` gave 42725. Two filters guessed from an argument's spelling and its fields' names ([3334](3334-a-function-took-another-tables-row.md)).
 

@@ -1,6 +1,6 @@
 # A transaction edits a private schema, and its rows decide the commit of its DDL by closing a gate
 
-Status: current. It replaces the first half of [221](221-a-rollback-fails-if-ddl-has-committed.md), whose rule now applies only to jobs, and the one-by-one drops of [90](090-check-all-objects-before-ddl.md).
+Status: superseded in part: since [1730](1730-a-blocks-jobs-stay-hidden.md), a job no longer commits its block. It replaces the first half of [221](221-a-rollback-fails-if-ddl-has-committed.md), whose rule now applies only to jobs, and the one-by-one drops of [90](090-check-all-objects-before-ddl.md).
 
 ## The problem
 

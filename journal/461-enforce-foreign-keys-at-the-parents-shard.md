@@ -1,6 +1,6 @@
 # Enforce a foreign key at the shard of the parent's key, with a durable mark
 
-Status: current.
+Status: superseded in part: since [1790](1790-a-child-locks-its-parents-row.md), a child locks its parent's row, and not the mark.
 
 A child and its parent usually lie on different shards. PostgreSQL keeps them consistent with a `FOR KEY SHARE` lock on the parent. Our row locks live in a leader's memory, and a failover can lose them,
 so a commit has to check for itself. It must do so at every isolation level, and without making the children of one parent wait for each other or for updates of the parent's other columns.

@@ -1,6 +1,6 @@
 # setval ends other nodes' blocks by publishing a version of the catalog
 
-Status: current.
+Status: superseded in part: since [1811](1811-one-node-serves-a-sequence.md), nodes have blocks of their own only under `CACHE`.
 
 Each node reserves blocks of a sequence's values from etcd. A fixture or a restore loads rows with given keys and then calls `setval`. If any node went on with its old block, it would hand out duplicate keys. Nothing here was timed.
 

@@ -1,6 +1,6 @@
 # A migration in one block loses no write
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** An independent check copied a table, or a column, in a block and then dropped the original. Another client's write between the copy and the `COMMIT` was acknowledged, and then gone. No fault was needed.
 

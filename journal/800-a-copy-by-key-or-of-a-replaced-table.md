@@ -1,6 +1,6 @@
 # Count every read as a migration's copy
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** An independent check of [710](710-a-migration-loses-no-write.md) lost an acknowledged write in three more ways. A block copied a column with an `UPDATE` by key, or with `ON CONFLICT DO UPDATE`, and dropped the original.
 Or it copied a table, another transaction replaced that table, and the block dropped the new one.

@@ -1,6 +1,6 @@
 # Keep the history of a copy that comes before its DDL
 
-Status: current.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A `READ COMMITTED` block copied a table into one that existed already, went on for longer than `--retention`, and dropped the original. Its `COMMIT` got 72000 at every try, though nobody else wrote.
 

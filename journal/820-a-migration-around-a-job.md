@@ -1,6 +1,6 @@
 # A migration around a job loses no write
 
-Status: current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** A block copied a column, ran `CREATE INDEX`, and dropped the original. What others wrote after the copy was acknowledged, and then gone.
 So it was if one `ALTER TABLE` both dropped the column and needed a job, or if the block altered a table, copied it and emptied it with `DELETE` or `UPDATE`.

@@ -1,6 +1,6 @@
 # Other nodes confirm the time before each statement
 
-Status: current, but [journal 1490](1490-more-witnesses-and-the-timekeeper.md) has changed who must answer, and narrowed the case that is open at the end.
+Status: superseded by [1710](1710-a-fixed-quorum-of-registers.md).
 
 ## How it showed
 

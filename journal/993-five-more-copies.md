@@ -1,6 +1,6 @@
 # Five more ways in which a migration lost a write
 
-Status: current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values.
+Status: superseded by [1730](1730-a-blocks-jobs-stay-hidden.md) and [1751](1751-ddl-makes-a-lock-due.md): a block that works on rows now takes locks.
 
 **How it showed.** In each of these blocks, another's acknowledged write was in neither the copy nor the original. In PostgreSQL the lock of the first `ALTER TABLE` keeps it out.
 

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,7 +14,10 @@ import (
 	"strings"
 )
 
-const indexPath = "journal/INDEX.md"
+const (
+	indexPath = "journal/INDEX.md"
+	tableHead = "| Entry | Title | Status |\n|--:|---|---|\n"
+)
 
 var (
 	titleLine   = regexp.MustCompile(`^# (.+)`)
@@ -26,7 +28,7 @@ var (
 type entry struct {
 	number                       int
 	file, title, status, subject string
-	key                          bool
+	key, bug                     bool
 }
 
 func main() {
@@ -53,7 +55,7 @@ func run(check bool) error {
 	return err
 }
 
-// index returns the text of the index: the key decisions, and then each subject's entries by number.
+// index returns the text of the index: the key decisions, and then each subject's entries by number, with its bugs apart.
 func index(journal fs.FS) (string, error) {
 	subjects, listed, err := readSubjects(journal)
 	if err != nil {
@@ -69,7 +71,9 @@ func index(journal fs.FS) (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("%s: %w", file, err)
 		}
-		e.subject, e.key = cmp.Or(e.subject, listed[e.number].subject), listed[e.number].key
+		if filed, ok := listed[e.number]; ok {
+			e.subject, e.key, e.bug = filed.subject, filed.key, filed.bug
+		}
 		if !slices.Contains(subjects, e.subject) {
 			return "", fmt.Errorf("%s: it needs a line \"Subject: ...\" with a subject from subjects.txt", file)
 		}
@@ -78,14 +82,22 @@ func index(journal fs.FS) (string, error) {
 
 	var key, all strings.Builder
 	for _, subject := range subjects {
-		fmt.Fprintf(&all, "\n## %s\n\n| Entry | Title | Status |\n|--:|---|---|\n", subject)
+		var decisions, bugs strings.Builder
 		slices.SortStableFunc(bySubject[subject], func(a, b entry) int { return a.number - b.number })
 		for _, e := range bySubject[subject] {
 			row := fmt.Sprintf("| [%d](%s) | %s |", e.number, e.file, cell(e.title))
-			fmt.Fprintf(&all, "%s %s |\n", row, cell(e.status))
+			table := &decisions
+			if e.bug {
+				table = &bugs
+			}
+			fmt.Fprintf(table, "%s %s |\n", row, cell(e.status))
 			if e.key {
 				fmt.Fprintf(&key, "%s %s |\n", row, subject)
 			}
+		}
+		fmt.Fprintf(&all, "\n## %s\n\n%s%s", subject, tableHead, decisions.String())
+		if bugs.Len() > 0 {
+			fmt.Fprintf(&all, "\n### Bugs that independent checks found\n\n%s%s", tableHead, bugs.String())
 		}
 	}
 	return "# The journal by subject\n\nThis page is generated. [README.md](README.md) says how.\n" +
@@ -109,13 +121,14 @@ func readSubjects(journal fs.FS) (subjects []string, listed map[int]entry, err e
 			subject = line
 			subjects = append(subjects, subject)
 		default:
-			for word := range strings.FieldsSeq(line) {
+			numbers, bug := strings.CutPrefix(line[1:], "bugs:")
+			for word := range strings.FieldsSeq(numbers) {
 				digits, key := strings.CutSuffix(word, "*")
 				number, err := strconv.Atoi(digits)
 				if err != nil {
 					return nil, nil, fmt.Errorf("subjects.txt: %w", err)
 				}
-				listed[number] = entry{subject: subject, key: key}
+				listed[number] = entry{subject: subject, key: key, bug: bug}
 			}
 		}
 	}
@@ -137,6 +150,7 @@ func readEntry(journal fs.FS, file string) (entry, error) {
 	if e.title == "" || e.status == "" {
 		return e, errors.New("it needs a title, and a line \"Status: ...\"")
 	}
+	e.subject, e.bug = strings.CutSuffix(e.subject, " (bug)")
 	digits, _, _ := strings.Cut(file, "-")
 	e.number, err = strconv.Atoi(digits)
 	return e, err

@@ -27,3 +27,17 @@ func TestEntriesAreListedByNumberUnderTheirSubjects(t *testing.T) {
 		t.Errorf("an entry without a subject gave %v", err)
 	}
 }
+
+func TestBugsAreListedApartWithinTheirSubject(t *testing.T) {
+	text, err := index(fstest.MapFS{
+		"subjects.txt": {Data: []byte("Time\n\tbugs: 1\n")},
+		"1-a.md":       {Data: []byte("# Listed\n\nStatus: current.\n")},
+		"2-b.md":       {Data: []byte("# Named\n\nStatus: current.\nSubject: Time (bug).\n")},
+		"3-c.md":       {Data: []byte("# Decision\n\nStatus: current.\nSubject: Time.\n")},
+	})
+	want := "| [3](3-c.md) | Decision | current |\n\n### Bugs that independent checks found\n\n" + tableHead +
+		"| [1](1-a.md) | Listed | current |\n| [2](2-b.md) | Named | current |\n"
+	if err != nil || !strings.HasSuffix(text, want) {
+		t.Errorf("got %q and %v, want it to end in %q", text, err, want)
+	}
+}
