@@ -35,6 +35,7 @@ type consumer struct {
 	tables    map[uint32]string
 	watch     func(pglogrepl.LSN, pglogrepl.Message) // if set, it is shown each message
 	forgetful bool                                   // it confirms nothing
+	committed time.Time                              // the last transaction
 }
 
 func (c *consumer) tryStart(n *testcluster.Node) error { return c.tryConnect(n.DSN) }
@@ -118,6 +119,7 @@ func (c *consumer) readUpTo(lsn string, visit func([]change)) {
 				changes = append(changes, change{kind: "truncate", table: c.tables[id]})
 			}
 		case *pglogrepl.CommitMessage:
+			c.committed = m.CommitTime
 			visit(changes)
 			c.position, changes = m.TransactionEndLSN, nil
 		}

@@ -23,6 +23,7 @@ type encoder struct {
 	at        base.Timestamp // of the open transaction
 	next      LSN            // of its next change
 	buffer    []byte
+	commitTime
 }
 
 // A description is what the client has been told of a table.
@@ -46,13 +47,14 @@ func appendString(b []byte, s string) []byte { return append(append(b, s...), 0)
 
 func (e *encoder) Begin(t feed.Transaction) error {
 	e.at, e.next = t.At, firstChange(t)
-	message := be.AppendUint32(appendTime(be.AppendUint64(append(e.buffer, 'B'), uint64(t.At)), t.At.Time()), xidOf(t))
+	e.date(t.At)
+	message := be.AppendUint32(appendTime(be.AppendUint64(append(e.buffer, 'B'), uint64(t.At)), e.time), xidOf(t))
 	return e.out.data(e.next, message, false)
 }
 
 func (e *encoder) Commit() error {
 	message := be.AppendUint64(be.AppendUint64(append(e.buffer, 'C', 0), uint64(e.at)), uint64(After(e.at)))
-	return e.out.data(After(e.at), appendTime(message, e.at.Time()), true)
+	return e.out.data(After(e.at), appendTime(message, e.time), true)
 }
 
 // describe tells the client of a table, unless it knows it so.

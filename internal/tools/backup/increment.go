@@ -11,7 +11,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -112,6 +111,9 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if err := c.scan(ctx, "SELECT ledgerline.last_cold_start()", &m.ColdStart); err != nil {
 		return nil, false, err
 	}
+	if err := c.readTimeline(ctx, m); err != nil {
+		return nil, false, err
+	}
 	if m.Losses != last.Losses {
 		return nil, false, errLostWrites
 	}
@@ -173,7 +175,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 
 // endAt moves the end of an increment that is Cut.
 func (m *manifest) endAt(timestamp int64) {
-	m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(timestamp-m.Snapshot)), timestamp
+	m.TakenAt, m.Snapshot = m.timeOf(timestamp), timestamp
 }
 
 // hasSequencesOf reports whether no sequence of an earlier manifest has gone. One that no table follows is not among beforeRows.
