@@ -58,6 +58,7 @@ This page is generated. [README.md](README.md) says how.
 | [4350](4350-ddl-compares-what-a-text-means.md) | DDL compares what a stored text means before and after | Views, sequences and catalogs |
 | [2240](2240-run-functions-at-the-gateway.md) | Run functions at the gateway, as statements that interrupt their caller | Functions and triggers |
 | [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | Functions and triggers |
+| [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | Functions and triggers |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | Functions and triggers |
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | The change feed |
 | [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | The change feed |
@@ -701,6 +702,8 @@ This page is generated. [README.md](README.md) says how.
 | [2270](2270-a-commit-that-missed-a-trigger-fails.md) | A commit that has missed a trigger fails | current |
 | [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
 | [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | current |
+| [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | current |
+| [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
 
 ### Bugs that independent checks found
@@ -751,12 +754,12 @@ This page is generated. [README.md](README.md) says how.
 | [3531](3531-others-missed-bad-input.md) | OTHERS missed plain bad input | current |
 | [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
-| [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
-| [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
+| [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | superseded by [4300](4300-one-table-of-postgresqls-names.md) |
+| [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [3640](3640-others-missed-a-users-table.md) | OTHERS missed a user's missing table | current |
-| [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | current |
+| [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | superseded by [4300](4300-one-table-of-postgresqls-names.md) |
 | [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
-| [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
+| [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 
 ## Sessions, the wire protocol and COPY
@@ -935,7 +938,7 @@ This page is generated. [README.md](README.md) says how.
 | [3583](3583-an-import-failed-a-check-of-another-zone.md) | An import failed a check that was met in another zone | current |
 | [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
-| [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | current |
+| [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 
 ## Raft and its log
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 )
@@ -85,7 +86,7 @@ func init() {
 func Defaults() *Values { return defaults }
 
 func unrecognized(name string) error {
-	return pgerr.New(pgerr.UndefinedObject, "unrecognized configuration parameter %q", name)
+	return pgnames.Setting.Missing(strings.ToLower(name), pgerr.New(pgerr.UndefinedObject, "unrecognized configuration parameter %q", name))
 }
 
 // isCustom reports whether name is one of the client's own, such as myapp.tenant.
@@ -144,7 +145,8 @@ func (v *Values) With(name, value string) (*Values, error) {
 
 // CheckDefault returns why sessions cannot begin with a setting, if they cannot.
 func CheckDefault(s catalog.Setting) error {
-	if s.Name == "ledgerline.database" || s.Name == "ledgerline.unseen_routines" || s.Name == "ledgerline.wide_rows" || s.Name == "session_authorization" {
+	if s.Name == "ledgerline.database" || s.Name == "ledgerline.unseen_routines" || s.Name == "ledgerline.wide_rows" ||
+		s.Name == "ledgerline.implied_extensions" || s.Name == "session_authorization" {
 		return pgerr.New(pgerr.CantChangeRuntimeParam, "parameter %q cannot have a default", s.Name)
 	}
 	_, err := defaults.With(s.Name, s.Value)
