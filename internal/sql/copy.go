@@ -12,7 +12,6 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/schema/catalog"
@@ -24,6 +23,9 @@ import (
 
 // savedChunkBytes is the size at which a chunk of a copyLoader's saved rows is full.
 const savedChunkBytes = 32 << 10
+
+// errCopyOvertaken is not retried by the node: only the client can say whether its rows still mean the same.
+var errCopyOvertaken = pgerr.New(pgerr.SerializationFailure, "the table has been emptied, rewritten or replaced since the COPY began")
 
 // A CopyReader parses the data of a COPY FROM.
 type CopyReader interface {
@@ -103,7 +105,6 @@ type copyLoader struct {
 	portal     *Portal
 	batchRows  int64 // 0 if all rows are one batch
 	autocommit bool  // each batch commits by itself, and is retried after a conflict
-	upgrading  bool  // it began when catalog.Table.Converted was not yet kept
 
 	format        *plan.Copy // in whose types the client sends its rows. A later plan may have wider ones.
 	invited       *plan.Plan // under which the client was asked for them
@@ -123,7 +124,6 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 		l.batchRows = 0
 	}
 	l.autocommit, l.format = autocommit, l.portal.target.plan.Copy
-	l.upgrading = s.engine.Plane.Version() < wire.V6
 	var total int64
 	for !l.ended {
 		count, err := l.writeBatch(ctx)
@@ -147,7 +147,7 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 			err = s.start(ctx, p, l.autocommit && p.last, time.Now())
 		}
 		if err == nil && l.mayHaveBeenConverted() {
-			return 0, errRetyped
+			return 0, errCopyOvertaken
 		}
 		if err == nil {
 			l.replay, p.run.Feed = slices.Clone(l.saved), func(row []datum.Datum) (bool, error) { return l.nextRow(ctx, row) }
@@ -200,13 +200,7 @@ func (l *copyLoader) mayHaveBeenConverted() bool {
 		return true
 	case was.Primary().ID == is.Primary().ID:
 		return false
-	case l.committed == nil:
-		return was.Converted != is.Converted || l.upgrading
-	case !sameColumns(l.committed.Copy.Columns, now.Copy.Columns): // the table remembers only its last rewrite
-		return true
-	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot && is.Rewritten.From != 0:
-		return was.Converted != is.Converted // a block that converts the table by itself leaves no other trace
-	case is.Rewritten.From != was.Primary().ID: // another came before it, or it has not kept its conversions
+	case is.Rewritten == nil || is.Rewritten.From != was.Primary().ID: // nothing tells a TRUNCATE from a conversion that has left no record
 		return true
 	}
 	return slices.ContainsFunc(is.Rewritten.Conversions, func(c catalog.Conversion) bool {
@@ -276,7 +270,7 @@ func (l *copyLoader) save(row []datum.Datum) {
 
 // annotate adds the line number to an error about one row, and says how many rows were committed.
 func (l *copyLoader) annotate(err error, committed int64) error {
-	if err == errRetyped && committed > 0 { // it must not simply be run again
+	if (err == errRetyped || err == errCopyOvertaken) && committed > 0 { // it must not simply be run again
 		err = pgerr.ErrResultChanged
 	}
 	annotated := *pgerr.From(err)

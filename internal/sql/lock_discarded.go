@@ -4,51 +4,57 @@ import (
 	"context"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"ledgerline/internal/base/wire"
-	"ledgerline/internal/kv/txn"
-	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/tablelock"
 )
 
-// lockDiscarded follows DDL in a block. It takes the due locks on just those tables where the commit would destroy a write
-// that PostgreSQL puts after the block. The block does not become mixed, so its other DDL still keeps nobody waiting.
-// During an upgrade there are no locks: see table.Txn.GuardCopies.
-func (s *Session) lockDiscarded(ctx context.Context) error {
-	locks := &s.block.locks
-	if locks.phase == mixed || s.block.txn == nil || !s.block.txn.HasDDL() || s.engine.Plane.Version() < wire.V6 {
+// DDL that is not its whole transaction keeps writers out of what it drops, empties or renames, from that statement on.
+// Otherwise the commit would discard a write that PostgreSQL gives to whichever table or column then has the name.
+// These locks do not make the block mixed, so its other DDL still keeps nobody waiting.
+
+// lockDiscarded follows each DDL statement of a block.
+func (b *txnBlock) lockDiscarded(ctx context.Context) error {
+	if b.txn == nil || !b.txn.HasDDL() {
 		return nil
 	}
-	for _, l := range locks.OfDDL() {
-		if !l.Mode.BlocksWrites() || !s.block.endangersWrites(l.Table) || locks.Holds(l) {
+	fenced := b.locks.Fenced()
+	for _, due := range b.locks.OfDDL() {
+		whole, slots := b.txn.PrivateSchema().DiscardedOf(due.Table)
+		l := tablelock.Lock{Table: due.Table, Mode: tablelock.ShareRowExclusive, Kind: tablelock.Explicit} // which lets readers go on
+		switch {
+		case !whole && len(slots) == 0, slices.Contains(fenced, l.Table):
 			continue
+		case b.txn.HasRead(l.Table) || b.txn.HasUsed(l.Table): // it may have copied the rows, which any write can outdate
+			l.Mode = tablelock.AccessExclusive
+		case !whole:
+			l.Columns = tablelock.ColumnsOf(slots)
 		}
-		if err := s.lockEarly(ctx, l); err != nil {
+		if err := b.lockEarly(ctx, l); err != nil {
+			return err
+		}
+	}
+	return b.checkCopies(ctx)
+}
+
+// checkCopies fails a block that has discarded some of a table which another has written between the block's read and its lock.
+// It runs once more before the commit, since a cursor or a kept snapshot can read the table as it was, even after the DDL.
+func (b *txnBlock) checkCopies(ctx context.Context) error {
+	for _, id := range b.txn.UncheckedCopies() {
+		if !slices.Contains(b.locks.Fenced(), id) {
+			if err := b.lockEarly(ctx, tablelock.Lock{Table: id, Mode: tablelock.AccessExclusive, Kind: tablelock.Explicit}); err != nil {
+				return err
+			}
+		}
+		if err := b.txn.CheckCopy(ctx, id); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// controlBlock runs a statement such as BEGIN. If that keeps open what its query has done so far, the locks that
-// were left out because the query would end it are taken now. A failure rolls it back, as that of the DDL would have.
-func (s *Session) controlBlock(ctx context.Context, statement *pg.TransactionStmt) (command string, err error) {
-	was := s.block.kind
-	command, err = s.block.control(ctx, statement)
-	if err != nil || was != implicit || s.block.kind != explicit {
-		return command, err
-	}
-	if err = s.lockDiscarded(ctx); err != nil {
-		s.block.kind = implicit
-	}
-	return command, err
-}
-
 // lockAhead takes the lock of a block's TRUNCATE before that becomes due. To wait with the due lock
 // would deadlock with the next DDL of whoever is waited for.
 func (s *Session) lockAhead(ctx context.Context, l tablelock.Lock) error {
-	if s.block.locks.phase == mixed || s.engine.Plane.Version() < wire.V6 {
+	if s.block.locks.phase == mixed {
 		return nil
 	}
 	schema, err := s.planner.schema(ctx)
@@ -56,56 +62,17 @@ func (s *Session) lockAhead(ctx context.Context, l tablelock.Lock) error {
 		return err
 	}
 	l.Kind = tablelock.Explicit
-	return s.lockEarly(ctx, l)
+	return s.block.lockEarly(ctx, l)
 }
 
-// lockEarly keeps a table's writers out, without making the block mixed.
-func (s *Session) lockEarly(ctx context.Context, l tablelock.Lock) error {
-	locks := &s.block.locks
-	wasFenced := slices.Contains(locks.Fenced(), l.Table)
-	err := locks.Lock(ctx, l, s.settings.LockTimeout)
-	if err == nil && !wasFenced {
-		locks.early = append(locks.early, l.Table)
+// lockEarly takes a lock without making the block mixed.
+func (b *txnBlock) lockEarly(ctx context.Context, l tablelock.Lock) error {
+	locks := &b.locks
+	if locks.Holds(l) {
+		return nil
 	}
+	before := len(locks.Fenced())
+	err := locks.Lock(ctx, l, b.settings.LockTimeout)
+	locks.early = append(locks.early, locks.Fenced()[before:]...)
 	return err
-}
-
-// endangersWrites reports whether the block has emptied a table, or has read one and then given up values or names that the
-// client may have copied. A serializable block's commit notices by itself if a copy has missed a write.
-// A query that drops a table and makes it again ends before its client knows of either, so any write can come before it.
-func (b *txnBlock) endangersWrites(id catalog.TableID) bool {
-	schema := b.txn.PrivateSchema()
-	if schema.Truncates(id) || b.kind == explicit && schema.Replaces(id) {
-		return true
-	}
-	return isolationLevel(b.isolation) != txn.Serializable && b.txn.HasRead(id) && (schema.Discards(id) || schema.Renames(id))
-}
-
-// checkCopies follows DDL in a block that had locked so many tables before it, and had the earlier private schema, or nil.
-// If the block has written, it may have copied what the statement discards. A write before the lock would have missed that copy.
-func (b *txnBlock) checkCopies(ctx context.Context, held int, earlier *catalog.Schema) error {
-	if b.privateSchema() == nil {
-		return nil
-	}
-	if err := b.txn.CheckSentWhole(); err != nil || !b.locks.HasRunAWrite() {
-		return err
-	}
-	return b.txn.CheckCopiesOf(ctx, b.locks.Fenced(), held, earlier)
-}
-
-// privateSchema returns that of the block's DDL, or nil if it has none.
-func (b *txnBlock) privateSchema() *catalog.Schema {
-	if b.txn == nil || !b.txn.HasDDL() {
-		return nil
-	}
-	return b.txn.PrivateSchema()
-}
-
-// noteLocks tells the transaction what a statement runs under, once that has its locks.
-func (s *Session) noteLocks(needs *statementLocks, takesSnapshot bool) {
-	var locked []catalog.TableID
-	if takesSnapshot && s.calls.view == nil { // otherwise it reads at a snapshot that may be older than the locks
-		locked = s.block.locks.Fenced()
-	}
-	s.block.txn.NoteLocks(locked, needs.usesRows && slices.ContainsFunc(needs.locks, func(l tablelock.Lock) bool { return l.Mode == tablelock.RowExclusive }))
 }

@@ -184,7 +184,7 @@ func (s *Session) mayUndoCaller(nested *genericPlan) bool {
 // isWriting reports whether a running statement writes a table.
 func (s *Session) isWriting(id catalog.TableID) bool {
 	return slices.ContainsFunc(s.running, func(p *Portal) bool {
-		return p.target.plan != nil && slices.Contains(p.target.plan.needs.locks, tablelock.Lock{Table: id, Mode: tablelock.RowExclusive})
+		return p.target.plan != nil && p.target.plan.needs.writes(id)
 	})
 }
 

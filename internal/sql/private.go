@@ -436,6 +436,9 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := b.checkCopies(ctx); err != nil {
+		return err
+	}
 	if err := b.unskip(ctx); err != nil {
 		return err
 	}
@@ -445,7 +448,6 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	}
 	t, text := b.txn, b.ddlText
 	t.KeepShut(b.locks.Fenced())
-	t.GuardCopies(b.locks.Fenced())
 	t.MarkDiscardedRows()
 	if len(b.channels.notified) > 0 {
 		t.FenceDDL()

@@ -31,7 +31,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 	runs, readsSequence := explain == nil || explain.Analyze, p.NeedsTime && !p.UsesTables
 	needs.usesRows = p.UsesTables && runs
 	needs.runsRoutines = len(p.Routines) > 0
-	w := writeWalk{statementLocks: &needs, schema: schema}
+	w := writeWalk{statementLocks: &needs, schema: schema, assigned: map[catalog.TableID][]int{}}
 	for _, use := range p.Uses {
 		switch {
 		case use.View != nil && !use.System:
@@ -40,6 +40,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 			readsSequence = readsSequence || !use.System && use.Schema != "" // a function in FROM has no schema
 		case use.Access&(logical.Inserts|logical.Deletes) != 0 || len(use.Assigns) > 0:
 			w.write(use.Table, use.Access&logical.Inserts != 0, use.Access&logical.Deletes != 0, use.Assigns)
+			w.assigned[use.Table.ID] = append(w.assigned[use.Table.ID], use.Gives...)
 			needs.copied = append(needs.copied, schema.CopiesComputed(use.Table, use.Access&logical.Inserts != 0, use.Assigns)...)
 		case use.Access&logical.Updates != 0:
 			needs.add(use.Table.ID, tablelock.RowShare)
@@ -47,6 +48,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 			needs.add(use.Table.ID, tablelock.AccessShare)
 		}
 	}
+	w.narrowLocks()
 	needs.oneRow = len(p.Uses) == 1 && len(w.followed) == 0 && writesOneRow(p.Root)
 	needs.readsUnseen = runs && (readsSequence || needs.runsRoutines)
 	return needs
@@ -56,6 +58,10 @@ func (needs *statementLocks) add(table catalog.TableID, mode tablelock.Mode) {
 	if l := (tablelock.Lock{Table: table, Mode: mode}); !slices.Contains(needs.locks, l) {
 		needs.locks = append(needs.locks, l)
 	}
+}
+
+func (needs *statementLocks) writes(table catalog.TableID) bool {
+	return slices.ContainsFunc(needs.locks, func(l tablelock.Lock) bool { return l.Table == table && l.Mode == tablelock.RowExclusive })
 }
 
 // worksOnRows reports whether the statement may rely on the locks that are due. A migration tool's
@@ -89,6 +95,7 @@ type writeWalk struct {
 	*statementLocks
 	schema   *catalog.Schema
 	followed []keyAction
+	assigned map[catalog.TableID][]int // the slots to which the statement gives values
 }
 
 type keyAction struct {
@@ -102,6 +109,12 @@ func (w *writeWalk) write(t *catalog.Table, inserts, deletes bool, assigns []int
 		return slices.ContainsFunc(slots, func(slot int) bool { return slices.Contains(assigns, slot) })
 	}
 	w.add(t.ID, tablelock.RowExclusive)
+	w.assigned[t.ID] = append(w.assigned[t.ID], assigns...)
+	if inserts && canAssign(t, catalog.OnInsert) || len(assigns) > 0 && canAssign(t, catalog.OnUpdate) {
+		for slot := range t.Columns {
+			w.assigned[t.ID] = append(w.assigned[t.ID], slot)
+		}
+	}
 	w.runsRoutines = w.runsRoutines || t.RunsRoutines()
 	for _, r := range t.References() {
 		if !r.Pending && (inserts || assignsAny(r.Columns)) {
@@ -114,6 +127,20 @@ func (w *writeWalk) write(t *catalog.Table, inserts, deletes bool, assigns []int
 		}
 		if !r.Pending && assignsAny(r.ParentColumns) {
 			w.act(r, r.OnUpdate, false)
+		}
+	}
+}
+
+// canAssign reports whether a table has a trigger that can give values to any columns of the new row.
+func canAssign(t *catalog.Table, event catalog.Events) bool {
+	return slices.ContainsFunc(t.Triggers, func(g catalog.Trigger) bool { return g.Before && g.EachRow && !g.Disabled && g.Events&event != 0 })
+}
+
+// narrowLocks ends the walk. A write need not wait for a block that drops or renames only columns which it does not assign.
+func (w *writeWalk) narrowLocks() {
+	for i := range w.locks {
+		if l := &w.locks[i]; l.Mode == tablelock.RowExclusive {
+			l.Columns = tablelock.ColumnsOf(w.assigned[l.Table])
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (s *Session) runUtility(ctx context.Context, p *Portal, last bool) (command
 	alone := last && s.block.kind == implicit && s.block.statements == 1 // in its transaction
 	switch statement := p.target.query.tree.Node.(type) {
 	case *pg.Node_TransactionStmt:
-		return s.controlBlock(ctx, statement.TransactionStmt)
+		return s.block.control(ctx, statement.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
 		return s.variables.runSet(ctx, statement.VariableSetStmt, alone)
 	case *pg.Node_ConstraintsSetStmt:

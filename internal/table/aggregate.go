@@ -34,10 +34,8 @@ func (s *Statement) Aggregate(ctx context.Context, scan *Scan, groupBy []*expr.E
 		return emit(group, states)
 	}
 	if p.covered && !p.byKey && p.own == nil && !p.hasFewKeys() && size+p.Filter.Size() <= s.maxPushdownBytes(p.Scan) {
-		s.noteColumnsRead(&input, false)
-		err := s.aggregateAtShards(ctx, p, groupBy, aggregates, deliver)
-		s.noteColumnsRead(&input, err == nil)
-		return err
+		s.noteScanned(&input)
+		return s.aggregateAtShards(ctx, p, groupBy, aggregates, deliver)
 	}
 	return s.aggregateHere(ctx, &input, pushdown.NewGrouper(groupBy, aggregates), deliver)
 }

@@ -13,88 +13,100 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// GuardCopies comes before the commit of DDL. A transaction that has read a table and discards some of it may have copied
-// that. If it has no lock on the table, as during an upgrade or at SERIALIZABLE, another's write could miss the copy. So the table
-// goes offline, the commit point checks that nobody has written it since the read, and open writers cannot commit afterwards.
-func (t *Txn) GuardCopies(locked []catalog.TableID) {
-	for _, read := range t.used.tablesRead {
-		if slices.Contains(locked, read.ID) || !t.ddl.schema.Discards(read.ID) {
-			continue
-		}
-		edit := t.ddl.schema.EditPrivately(nil)
-		edit.Require(read.ID, catalog.Offline|catalog.Copied)
-		t.ddl.schema = edit.Schema()
-		if t.isolation != txn.Serializable { // where the shards validate the read
-			t.ddl.copies = append(t.ddl.copies, read)
-		}
-	}
+// A block that has read a table may have copied it, in the database or in its client. If it then drops, empties or renames
+// the table or a column, the copy must lack no write. The node cannot tell which value went where, so every read counts.
+
+// A fence is a lock by which a block keeps all of a table's writers out.
+type fence struct {
+	table catalog.TableID
+	since base.Timestamp // no other transaction has written the table after this
 }
 
-// checkCopies is that check. The tables must be offline on every node.
-func (t *Txn) checkCopies(ctx context.Context) error {
-	for _, read := range t.ddl.copies {
-		if err := t.checkCopy(ctx, read); err != nil {
-			return err
-		}
+func (u *usedDefinitions) fenceOn(id catalog.TableID) *fence {
+	if i := slices.IndexFunc(u.fences, func(f fence) bool { return f.table == id }); i >= 0 {
+		return &u.fences[i]
 	}
 	return nil
 }
 
-// CheckCopiesOf makes the same check at once, after a DDL statement, for tables that the transaction has locked. The first
-// held of those were locked before the statement, whose private schema was earlier, or nil. They are checked only if it has discarded
-// a column whose last copy may be from before the lock.
-// After a read that is older than the retention, only inserts and updates can be seen. After a fill not even those can, so it fails.
-func (t *Txn) CheckCopiesOf(ctx context.Context, locked []catalog.TableID, held int, earlier *catalog.Schema) error {
+// noteUnwritten records that a table is locked, and that no other transaction has written it after a time.
+func (u *usedDefinitions) noteUnwritten(id catalog.TableID, since base.Timestamp) {
+	if f := u.fenceOn(id); f != nil {
+		f.since = min(f.since, since)
+	} else {
+		u.fences = append(u.fences, fence{id, since})
+	}
+}
+
+// NoteLocks is given the tables whose writers were kept out before the last statement took its snapshot.
+func (t *Txn) NoteLocks(locked []catalog.TableID) {
+	for _, id := range locked {
+		t.used.noteUnwritten(id, t.last.snapshot)
+	}
+}
+
+// KeepLocks follows RollbackTo. locked are the tables whose writers are still kept out.
+func (t *Txn) KeepLocks(locked []catalog.TableID) {
+	t.used.fences = slices.DeleteFunc(t.used.fences, func(f fence) bool { return !slices.Contains(locked, f.table) })
+}
+
+// noteScanned comes when a scan is first asked for rows. To open a scan reads nothing, as under EXPLAIN or LIMIT 0.
+func (s *Statement) noteScanned(scan *Scan) {
+	if s.reader == nil && len(scan.Ranges) > 0 {
+		s.txn.used.noteRowsRead(scan.Table.ID, s.snapshot)
+	}
+}
+
+func (u *usedDefinitions) noteRowsRead(id catalog.TableID, at base.Timestamp) {
+	if read := u.readOf(id); read != nil && (read.rowsAt == 0 || at < read.rowsAt) {
+		read.rowsAt = at
+	}
+}
+
+// HasRead reports whether a block has read rows of a table that others can see. ROLLBACK TO does not make its client forget them.
+func (t *Txn) HasRead(id catalog.TableID) bool {
+	read := t.used.readOf(id)
+	return read != nil && read.rowsAt != 0
+}
+
+// UncheckedCopies returns the tables of which the transaction's DDL discards anything, and that others may have written since it read them.
+func (t *Txn) UncheckedCopies() (tables []catalog.TableID) {
 	for _, read := range t.used.tablesRead {
-		place := slices.Index(locked, read.ID)
-		if f := t.used.fenceOn(read.ID); place < 0 || f != nil && f.since <= read.at || !t.ddl.schema.Discards(read.ID) {
-			continue
+		if f := t.used.fenceOn(read.ID); read.rowsAt != 0 && (f == nil || f.since > read.rowsAt) && t.ddl.schema.Discards(read.ID) {
+			tables = append(tables, read.ID)
 		}
-		isNew := place >= held && !t.KeepsSnapshot() && read.tookRows
-		if !isNew && !t.discardsStaleCopy(read, earlier) {
-			continue
-		}
-		if err := t.checkCopy(ctx, read); err != nil && !pgerr.Is(err, pgerr.SnapshotTooOld) {
-			return err
-		}
-		t.used.noteUnwritten(read.ID, read.at)
 	}
-	return nil
+	return tables
 }
 
-func (t *Txn) discardsStaleCopy(read tableRead, earlier *catalog.Schema) bool {
-	if t.isolation == txn.Serializable { // where the shards validate the read
-		return false
-	}
-	for slot := range read.Columns {
-		if t.ddl.schema.DiscardsColumn(read.ID, slot) && (earlier == nil || !earlier.DiscardsColumn(read.ID, slot)) && t.used.mayBeStale(read, slot) {
-			return true
-		}
-	}
-	return false
-}
-
-func (t *Txn) checkCopy(ctx context.Context, read tableRead) error {
-	table := t.ddl.schema.Published().TableByID(read.ID)
+// CheckCopy fails if another transaction has written such a table since the read, or if that can no longer be known.
+// The caller must keep the table's writers out. It scans the table twice.
+func (t *Txn) CheckCopy(ctx context.Context, id catalog.TableID) error {
+	read, table := t.used.readOf(id), t.ddl.schema.Published().TableByID(id)
 	if table.Primary().ID != read.Primary().ID {
 		return catalog.ErrConflict(read.Name)
 	}
 	var written bool
 	var err error
-	if staging := t.Staging(read.ID); staging != nil && staging.HasFilled() { // its own job has written every row
-		written, err = t.db.differsSince(ctx, table, len(read.Columns), read.at)
-		if pgerr.Is(err, pgerr.SnapshotTooOld) {
-			return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q may have been written since the transaction read it", read.Name).
-				WithDetail("The transaction discards values that it may have copied, and its read is older than the retention.").WithHint("Begin the transaction with LOCK TABLE.")
-		}
+	if staging := t.Staging(id); staging != nil && staging.HasFilled() { // its own job has written every row
+		written, err = t.db.differsSince(ctx, table, len(read.Columns), read.rowsAt)
 	} else {
-		written, err = t.db.isWrittenSince(ctx, table, read.at)
+		written, err = t.db.isWrittenSince(ctx, table, read.rowsAt)
 	}
-	if !written || err != nil {
+	const detail = "The transaction drops, empties or renames what it may have copied"
+	const hint = "Begin the transaction with LOCK TABLE."
+	switch {
+	case pgerr.Is(err, pgerr.SnapshotTooOld):
+		return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q may have been written since the transaction read it", read.Name).
+			WithDetail(detail + ", and its read is older than the retention.").WithHint(hint)
+	case err != nil:
 		return err
+	case written:
+		return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q has been written since the transaction read it", read.Name).
+			WithDetail(detail + ".").WithHint(hint)
 	}
-	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q has been written since the transaction read it", read.Name).
-		WithDetail("The transaction discards values that it may have copied.").WithHint("Begin the transaction with LOCK TABLE, or stop the writers.")
+	t.used.noteUnwritten(id, read.rowsAt)
+	return nil
 }
 
 // differsSince reports whether a table's rows have other values than at some time, in so many of their first columns.

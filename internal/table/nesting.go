@@ -25,7 +25,6 @@ type nesting struct {
 	triggers    Triggers    // of the statement that is running
 	checked     int         // likewise: the position up to which CheckInserted has looked
 
-	wasAutocommit bool // before AllowNesting
 }
 
 // positions are those of some writes, without the last.
@@ -69,7 +68,7 @@ func IsConcurrentUpdate(err error) bool { return errors.Is(err, errConcurrentUpd
 // AllowNesting comes before a statement that may be interrupted. Its transaction may then have several, whatever Begin was told.
 func (t *Txn) AllowNesting() {
 	if t.autocommit {
-		t.autocommit, t.nesting.wasAutocommit = false, true
+		t.autocommit = false
 		t.kv.SetInteractive()
 	}
 }

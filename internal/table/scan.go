@@ -29,7 +29,6 @@ type Scan struct {
 	Search *Search // nil unless inverted indexes narrow it
 
 	Columns []int      // those that the caller reads; the others are undefined
-	User    ColumnUser // nil unless it only passes some of those on to the row's next version
 	Filter  *expr.Expr // nil passes every row
 
 	// Ordered asks for the index's order, which is that of its key columns and
@@ -124,7 +123,7 @@ func (r *Rows) Next(ctx context.Context) (*Row, error) {
 		}
 		if !r.begun {
 			r.begun = true
-			r.statement.noteColumnsRead(r.scan, false)
+			r.statement.noteScanned(r.scan)
 		}
 		r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
 		if err == nil {
@@ -137,7 +136,6 @@ func (r *Rows) Next(ctx context.Context) (*Row, error) {
 			return nil, err
 		}
 		if len(r.batch) == 0 {
-			r.statement.noteColumnsRead(r.scan, true)
 			return nil, nil
 		}
 	}

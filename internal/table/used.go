@@ -16,8 +16,7 @@ import (
 type usedDefinitions struct {
 	scanned           []scanned        // see serial.go
 	tablesRead        []tableRead      // see noteRead
-	fences            []fence          // see fence.go
-	wroteAt           base.Timestamp   // likewise: the snapshot of its last statement that writes
+	fences            []fence          // see copied.go
 	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
 	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 	lackedTriggers    []*catalog.Table // see openToWrite
@@ -27,16 +26,13 @@ type usedDefinitions struct {
 	meanings          meanings         // see meaning.go
 	firstWrites       []firstWrite     // see first_write.go
 	oneFirstWrite     [1]firstWrite    // storage for that, which saves most transactions an allocation
-
-	sentInPart map[catalog.TableID]partialRows // see partial.go
 }
 
 // A tableRead is a table as others knew it when a block first read it, and the oldest snapshot at which it has.
 type tableRead struct {
 	*catalog.Table
-	at       base.Timestamp
-	tookRows bool       // without a fence; it has not just opened a scan
-	unfenced columnBits // those that it has read without a fence
+	at     base.Timestamp
+	rowsAt base.Timestamp // the oldest at which it has asked for rows, and not just opened a scan; or 0
 }
 
 func (u *usedDefinitions) readOf(id catalog.TableID) *tableRead {
@@ -53,9 +49,6 @@ func (u *usedDefinitions) noteRead(schema *catalog.Schema, id catalog.TableID, a
 		u.tablesRead = append(u.tablesRead, tableRead{Table: shared, at: at})
 	}
 }
-
-// HasRead reports whether a block has read a table that others can see, also under a savepoint that it has rolled back to.
-func (t *Txn) HasRead(id catalog.TableID) bool { return t.firstRead(id) != nil }
 
 // checkNotReplaced fails if a private schema changes a table that has taken the name of one that the block has read. No reader's
 // lock keeps another's DDL out. The transaction must not copy one table, and then give up the one that has replaced it.
@@ -104,9 +97,7 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	}
 	if !s.txn.autocommit && (s.returnsRows || s.Fires(format.Table)) {
 		u.noteRead(s.schema, t.ID, s.snapshot)
-		if read := u.readOf(t.ID); read != nil {
-			read.tookRows = true
-		}
+		u.noteRowsRead(t.ID, s.snapshot)
 	}
 	return t
 }

@@ -67,9 +67,6 @@ type movedRow struct {
 // Delete removes a row that is locked in the mode txn.ForUpdate. It reports false, and does nothing, if the
 // statement has written that row before.
 func (s *Statement) Delete(table *catalog.Table, old Ref) (bool, error) {
-	if err := s.txn.used.checkSentWhole(table, old); err != nil {
-		return false, err
-	}
 	return s.replace(s.openToWrite(s.txn.db.compile(table)), old, nil)
 }
 

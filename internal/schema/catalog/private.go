@@ -65,7 +65,7 @@ const (
 	// Protected keeps the table's unique keys from being removed, until every node knows of a
 	// new foreign key that refers to them.
 	Protected
-	// Copied comes with Offline, from a transaction that may have copied the table without a lock. See Table.CopiedAt.
+	// Copied comes only from a node of format 6, whose transaction may have copied the table without a lock. See Table.CopiedAt.
 	Copied
 	// These come with Offline and a new primary index, and are only for the catalog's history. A node of format version 5 ignores them.
 	// Emptied says that the index has none of the table's former rows, and Written that the transaction has also written the table.

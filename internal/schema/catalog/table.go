@@ -53,7 +53,7 @@ type Table struct {
 	// CopiedAt is the Revision of its last change by a block that had copied it without a lock, or that
 	// enabled a trigger which is gone again. A row that was written under an earlier one has missed the copy.
 	CopiedAt uint64 `json:",omitzero"`
-	// Converted counts the changes of type that could alter a value, also of an empty table. It is set only since wire.V6.
+	// Converted is read only by a COPY on a node of format 6. Until wire.V7 it counts the changes of type that could alter a value.
 	Converted uint64 `json:",omitzero"`
 
 	// Materialized is the query of a materialized view, which is otherwise a table. It cannot be read while it is Unpopulated.

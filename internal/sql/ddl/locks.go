@@ -211,14 +211,3 @@ func alterMode(command *pg.AlterTableCmd) tablelock.Mode {
 	}
 	return tablelock.AccessExclusive
 }
-
-// DiscardsValues reports whether a statement may empty or drop a table or drop a column, or take the name from one.
-func DiscardsValues(tree *pg.Node) bool {
-	dropsColumn := func(command *pg.Node) bool {
-		return command.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_DropColumn
-	}
-	drop, renamed := tree.GetDropStmt(), tree.GetRenameStmt().GetRenameType()
-	return tree.GetTruncateStmt() != nil || drop.GetRemoveType() == pg.ObjectType_OBJECT_TABLE || drop.GetBehavior() == pg.DropBehavior_DROP_CASCADE ||
-		renamed == pg.ObjectType_OBJECT_TABLE || renamed == pg.ObjectType_OBJECT_COLUMN || tree.GetAlterObjectSchemaStmt() != nil ||
-		slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), dropsColumn)
-}

@@ -40,7 +40,7 @@ func (a *alterer) changeType(slot int, command *pg.AlterTableCmd) error {
 		a.conversions = append(a.conversions, catalog.Conversion{Slot: slot, Value: value})
 		column.Missing, column.Filled = nil, false
 	}
-	if !a.keepsValues(value, slot) && a.Env.Version >= wire.V6 {
+	if !a.keepsValues(value, slot) && a.Env.Version < wire.V7 {
 		a.table.Converted++
 	}
 	column.Type, column.Collation = to, collation

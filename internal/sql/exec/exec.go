@@ -47,7 +47,6 @@ type Execution struct {
 	Feed      func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
 	// MaySuspend says that the client may stop after any row, so that no row is locked before it is asked for.
 	MaySuspend bool
-	InRoutine  bool // its rows go to a routine, and not to the client
 
 	root        operator
 	returns     bool          // the write has a RETURNING clause
@@ -324,7 +323,7 @@ func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {
 	case *plan.Insert:
 		return x.insert(node)
 	case *plan.Modify:
-		return x.openModify(node)
+		return x.modify(node)
 	case *plan.ModifyJoined:
 		return x.modifyJoined(node)
 	case *plan.Explain:

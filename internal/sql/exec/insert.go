@@ -127,8 +127,10 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	if ok, err := conflict.Where.Holds(&in.x.Env, both); !ok || err != nil {
 		return nil, err
 	}
-	if err := in.x.checkUpsertWhole(t, old.Ref); err != nil {
-		return nil, err
+	if top := in.x.top(); top.returns || top.plan.Root != plan.Node(in.node) { // otherwise the row goes nowhere
+		if err := in.x.checkWhole(t, old.Ref); err != nil {
+			return nil, err
+		}
 	}
 	updated, err := in.x.update(t, old, conflict.Set, both, in.row)
 	if updated != nil {

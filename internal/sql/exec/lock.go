@@ -130,7 +130,7 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 
 // onlyWrites reports whether a scan is that of an UPDATE or a DELETE without RETURNING.
 func (x *Execution) onlyWrites(scan *plan.Scan) bool {
-	if x.plan == nil || x.plan.Columns != nil {
+	if x.plan == nil || x.returns {
 		return false
 	}
 	modify, ok := x.plan.Root.(*plan.Modify)

@@ -95,6 +95,9 @@ func (b *Builder) newInsert(target *Scan, input Node, given map[*catalog.Column]
 			if insert.Row[slot], err = b.defaultOf(column); err != nil {
 				return nil, err
 			}
+		} else {
+			use := b.lastTarget()
+			use.Gives = append(use.Gives, slot)
 		}
 	}
 	return insert, nil

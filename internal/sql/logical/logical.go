@@ -109,6 +109,7 @@ type Use struct {
 	IDs  []int // of a table's columns, by slot
 
 	Assigns []int // the slots that an update of the table assigns
+	Gives   []int // those that an insert gives values, and does not leave to their defaults
 }
 
 // A Result is a node, and the columns of it that a client or an outer query sees.

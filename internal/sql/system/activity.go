@@ -192,7 +192,7 @@ func (c Cluster) locksView() *plan.Source {
 				rows = append(rows, advisoryLockRow(entry))
 			}
 			entries, _ := c.tableLocks(env)
-			for _, entry := range entries {
+			for _, entry := range withoutColumns(entries) {
 				rows = append(rows, tableLockRow(env, entry))
 			}
 			return rows, err

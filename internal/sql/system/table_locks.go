@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"ledgerline/internal/schema/catalog"
@@ -26,6 +27,17 @@ func (c Cluster) tableLocks(env *expr.Env) ([]tablelock.Entry, []tablelock.Wait)
 	ctx, cancel := context.WithTimeout(env.Context, shardReportTimeout)
 	defer cancel()
 	return c.TableLocks.List(ctx)
+}
+
+// withoutColumns keeps the first of the entries that differ only in their columns, which pg_locks does not show.
+func withoutColumns(entries []tablelock.Entry) []tablelock.Entry {
+	seen := map[tablelock.Entry]bool{}
+	return slices.DeleteFunc(entries, func(e tablelock.Entry) bool {
+		shown := tablelock.Entry{Lock: tablelock.Lock{Table: e.Table, Mode: e.Mode, Kind: e.Kind}, PID: e.PID, Granted: e.Granted}
+		repeats := seen[shown]
+		seen[shown] = true
+		return repeats
+	})
 }
 
 // tableLockRow returns a row of pg_locks. A lock that is only due has a type of its own, since it blocks no reader or writer.

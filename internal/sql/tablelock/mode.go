@@ -64,9 +64,10 @@ func (k Kind) IsDue() bool { return k >= Due }
 
 // A Lock is what a session asks for.
 type Lock struct {
-	Table catalog.TableID
-	Mode  Mode
-	Kind  Kind
+	Table   catalog.TableID
+	Mode    Mode
+	Kind    Kind
+	Columns Columns // is used only from wire.V7 on
 }
 
 // presence is announced by a session before its first Explicit lock that is not. It tells DDL to ask that session's node.
@@ -74,7 +75,9 @@ var presence = Lock{Mode: AccessShare, Kind: Explicit}
 
 func (l Lock) conflicts(other Lock) bool {
 	switch lesser, greater := min(l.Kind, other.Kind), max(l.Kind, other.Kind); {
-	case l.Table != other.Table, lesser == Implicit && greater.IsDue(), lesser == IndexJob, lesser.IsDue() && greater == Detached:
+	case l.Table != other.Table, !l.Columns.meets(other.Columns):
+		return false
+	case lesser == Implicit && greater.IsDue(), lesser == IndexJob, lesser.IsDue() && greater == Detached:
 		return false
 	case lesser == Due:
 		return true
@@ -88,8 +91,8 @@ func (l Lock) isAnnounced() bool { return l.Mode > RowExclusive || l == presence
 // outlastsTenure reports whether a transaction may go on that has perhaps lost the lock. A reader may: its snapshot protects it.
 func (l Lock) outlastsTenure() bool { return l.Kind == Implicit && l.Mode == AccessShare }
 
-// isFence reports whether the lock keeps writers out.
-func (l Lock) isFence() bool { return l.Kind == Explicit && l.Mode.BlocksWrites() }
+// isFence reports whether the lock keeps all the table's writers out.
+func (l Lock) isFence() bool { return l.Kind == Explicit && l.Mode.BlocksWrites() && l.Columns == "" }
 
 // An Entry is a session's hold on a lock, or its wait for one: a row of pg_locks.
 type Entry struct {
@@ -114,6 +117,9 @@ func (e *Entry) Wire(c *wire.Codec) {
 	wire.Int(c, &e.Began)
 	wire.Int(c, &e.tenure)
 	wire.Int(c, &e.place)
+	if c.Since(wire.V7, e.Columns != "") {
+		c.String((*string)(&e.Columns))
+	}
 	if e.Mode < AccessShare || e.Mode > AccessExclusive {
 		c.Fail()
 	}

@@ -56,24 +56,14 @@ func (s *Session) Close() {
 	delete(s.service.sessions, s)
 }
 
-// Holds reports whether the session has a lock.
+// Holds reports whether the session has a lock, or one like it on more columns.
 func (s *Session) Holds(l Lock) bool {
 	for i := len(s.entries) - 1; i >= 0; i-- {
-		if s.entries[i].Lock == l {
+		if e := &s.entries[i]; e.Table == l.Table && e.Mode == l.Mode && e.Kind == l.Kind && e.Columns.covers(l.Columns) {
 			return true
 		}
 	}
 	return false
-}
-
-// HasUsed reports whether one of the transaction's statements has read or written a table.
-func (s *Session) HasUsed(table catalog.TableID) bool {
-	return slices.ContainsFunc(s.entries, func(e held) bool { return e.Table == table && e.Kind == Implicit })
-}
-
-// HasRunAWrite reports whether one of the transaction's statements was a write, even of no row.
-func (s *Session) HasRunAWrite() bool {
-	return slices.ContainsFunc(s.entries, func(e held) bool { return e.Mode == RowExclusive && e.Kind == Implicit })
 }
 
 // Revision changes whenever another's lock may have come or gone. A snapshot that is older than a
@@ -94,6 +84,9 @@ var ErrNotAvailable = pgerr.New(pgerr.LockNotAvailable, "could not obtain lock o
 
 // Lock takes a lock, unless the session has it.
 func (s *Session) Lock(ctx context.Context, l Lock, patience Patience) error {
+	if l.Columns != "" && s.service.Plane.Version() < wire.V7 { // an older node could not read the entry
+		l.Columns = ""
+	}
 	if s.Holds(l) || l.Kind == Implicit && s.tryLocally(l) {
 		return nil
 	}
@@ -137,15 +130,15 @@ func (s *Session) tryLocally(l Lock) bool {
 	return true
 }
 
-// TryWrite takes the lock for writing a table, unless that would have to wait.
+// TryWrite takes the lock for writing a table, unless the session has that for some columns, or would have to wait.
 func (s *Session) TryWrite(table catalog.TableID) bool {
-	l := Lock{table, RowExclusive, Implicit}
-	return s.Holds(l) || s.tryLocally(l)
+	l := Lock{Table: table, Mode: RowExclusive, Columns: ColumnsOf(nil)}
+	return s.Holds(l) || s.tryLocally(Lock{Table: table, Mode: RowExclusive})
 }
 
 // AwaitWrite takes the lock for writing a table.
 func (s *Session) AwaitWrite(ctx context.Context, table catalog.TableID, timeout time.Duration) error {
-	return s.Lock(ctx, Lock{table, RowExclusive, Implicit}, timeout)
+	return s.Lock(ctx, Lock{Table: table, Mode: RowExclusive}, timeout)
 }
 
 // Due returns the locks that DDL has made due, and that have not been taken, as they are to be asked for.

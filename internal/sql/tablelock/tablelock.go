@@ -9,6 +9,7 @@
 // a deadlock (deadlock.go). To be granted, it is made firm, and the nodes are asked once more.
 //
 // DDL takes locks of the kind Due, which keep out other DDL and LOCK TABLE, but no reader or writer.
+// A lock may be narrowed to some columns (columns.go).
 //
 // Invariants:
 //

@@ -45,6 +45,9 @@ func randomLock(random *rand.Rand) Lock {
 		first = ShareUpdateExclusive
 	}
 	l.Mode = first + Mode(random.IntN(int(last-first)+1))
+	if l.Mode == RowExclusive && l.Kind == Implicit || l.Mode == ShareRowExclusive && l.Kind == Explicit {
+		l.Columns = []Columns{"", ColumnsOf(nil), ColumnsOf([]int{0}), ColumnsOf([]int{70}), ColumnsOf([]int{0, 70})}[random.IntN(5)]
+	}
 	return l
 }
 
@@ -107,7 +110,7 @@ func TestAnUnknownCommitKeepsItsLocksUntilItsDeadline(t *testing.T) {
 	deadline := now.Latest.Add(300 * time.Millisecond)
 	writer.KeepUntil(deadline)
 	writer.Close()
-	if err := locker.Lock(t.Context(), Lock{1, Share, Explicit}, Forever); err != nil {
+	if err := locker.Lock(t.Context(), Lock{Table: 1, Mode: Share, Kind: Explicit}, Forever); err != nil {
 		t.Fatal(err)
 	}
 	if now, _ := nodes[0].Clock.Now(); now.Earliest <= deadline {
@@ -120,14 +123,14 @@ func TestADumpAnnouncesOneRecordForAllItsTables(t *testing.T) {
 	dump, migration := nodes[0].Session(1), nodes[1].Session(2)
 	const tables = 2000
 	for table := range catalog.TableID(tables) {
-		if err := dump.Lock(t.Context(), Lock{1 + table, AccessShare, Explicit}, NoWait); err != nil {
+		if err := dump.Lock(t.Context(), Lock{Table: 1 + table, Mode: AccessShare, Kind: Explicit}, NoWait); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if records := len(nodes[0].mirror.Load().records); records != 1 {
 		t.Errorf("%d records", records)
 	}
-	if err := migration.Lock(t.Context(), Lock{tables, AccessExclusive, Due}, NoWait); !errors.Is(err, ErrNotAvailable) {
+	if err := migration.Lock(t.Context(), Lock{Table: tables, Mode: AccessExclusive, Kind: Due}, NoWait); !errors.Is(err, ErrNotAvailable) {
 		t.Errorf("a migration got %v", err)
 	}
 }
