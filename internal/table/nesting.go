@@ -24,7 +24,6 @@ type nesting struct {
 	spans       []positions // of the writes of the statements that have interrupted others, in order
 	triggers    Triggers    // of the statement that is running
 	checked     int         // likewise: the position up to which CheckInserted has looked
-
 }
 
 // positions are those of some writes, without the last.

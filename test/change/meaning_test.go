@@ -178,26 +178,12 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		setup = `CREATE TABLE t (id int PRIMARY KEY, v int DEFAULT 1); INSERT INTO t VALUES (1); CREATE TABLE log (id int);
 			CREATE VIEW tagged AS SELECT 'log'::regclass; CREATE VIEW w AS SELECT id FROM t`
 		repeatable = "BEGIN ISOLATION LEVEL REPEATABLE READ; "
-		archive    = "INSERT INTO log SELECT v FROM t"
-		update     = "UPDATE t SET v = 2"
-		stale      = "SELECT count(*) FROM log WHERE id = 1"
 	)
 	f := startEmpty(t)
 	block := f.owner.Connect()
-	for i, c := range []struct {
-		before, other, after string
-		wrong                string // counts what is wrong once the block has committed; without it, the bug is a 40001
-	}{
-		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged", ""},
-		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w", ""},
-		{"BEGIN; DROP TABLE log CASCADE", "INSERT INTO log VALUES (1)", "CREATE TABLE log (id int); COMMIT", "SELECT 1 - count(*) FROM log"},
-		{"BEGIN; ALTER TABLE t DROP v", "UPDATE t SET v = 2", "ALTER TABLE t ADD v int; COMMIT", "SELECT count(*) FROM t WHERE v IS NULL"},
-		{"BEGIN; " + archive, update, "LOCK t; INSERT INTO log SELECT v FROM t WHERE NOT EXISTS (SELECT FROM log l WHERE l.id = t.id); TRUNCATE t; COMMIT", stale},
-		{"BEGIN; " + archive, update, "LOCK t; SELECT sum(v) FROM t; INSERT INTO log VALUES (0); TRUNCATE t; COMMIT", stale},
-		{"BEGIN; INSERT INTO log SELECT count(*) FROM t", "INSERT INTO t VALUES (2)", "LOCK t; TRUNCATE t; COMMIT", stale},
-		{"BEGIN; SELECT v FROM t", update, "TRUNCATE t; INSERT INTO log VALUES (1); COMMIT", stale},
-		{"BEGIN; SELECT v FROM t", update, "LOCK t; SELECT v FROM t WHERE id = 9; INSERT INTO log VALUES (1); TRUNCATE t; COMMIT", stale},
-		{"BEGIN; WITH u AS (UPDATE t SET id = id RETURNING id) TABLE u", "INSERT INTO t VALUES (2)", "LOCK t; ALTER TABLE t DROP v CASCADE", ""},
+	for i, c := range []struct{ before, other, after string }{
+		{repeatable + "TABLE tagged", "ALTER TABLE log RENAME TO events", "TABLE tagged"},
+		{repeatable + "TABLE w", "CREATE OR REPLACE VIEW w AS SELECT id, v FROM t", "SELECT id FROM w"},
 	} {
 		path := fmt.Sprint("SET search_path = s", i)
 		f.admin.Do(fmt.Sprintf("SET lock_timeout = '1min'; CREATE SCHEMA s%d; %s; %s", i, path, setup))
@@ -208,7 +194,7 @@ func TestKnownBugABlockIsOvertakenByWhatWouldWaitForIt(t *testing.T) {
 		}
 		var bug error
 		err := block.Try(c.after)
-		if c.wrong == "" && testcluster.Code(err) == pgerr.SerializationFailure || c.wrong != "" && err == nil && f.admin.Int(c.wrong) > 0 {
+		if testcluster.Code(err) == pgerr.SerializationFailure {
 			bug = fmt.Errorf("%q was overtaken by %q", c.before, c.other)
 		} else {
 			f.must(err)

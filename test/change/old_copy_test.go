@@ -1,18 +1,16 @@
 package change
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
-// dropAfterRetention has a block copy a table, another client write it, and the block go on with then. It returns the
-// block, and what its DROP of the table gives once the history that shows the write is gone.
-func dropAfterRetention(t *testing.T, write, then string) (block *testcluster.Conn, dropped error) {
+// dropAfterRetention has a block copy a table, another client write it, and the block go on with then. It returns
+// what the block's DROP of the table gives once the history that shows the write is gone.
+func dropAfterRetention(t *testing.T, write, then string) (dropped error) {
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1s"}}).Node(1)
 	block, other := node.Connect(), node.Connect()
 	other.Do("CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE copy (LIKE t); INSERT INTO t VALUES (1, 1), (2, 2)")
@@ -26,22 +24,20 @@ func dropAfterRetention(t *testing.T, write, then string) (block *testcluster.Co
 		}
 		return nil
 	})
-	return block, dropped
+	return dropped
 }
 
 func TestACopyThatIsTooOldToCompareIsRefused(t *testing.T) {
 	t.Parallel()
-	if _, err := dropAfterRetention(t, "UPDATE t SET v = 7", "ALTER TABLE t ADD r float DEFAULT random()"); testcluster.Code(err) != pgerr.SerializationFailure {
+	if err := dropAfterRetention(t, "UPDATE t SET v = 7", "ALTER TABLE t ADD r float DEFAULT random()"); testcluster.Code(err) != pgerr.SerializationFailure {
 		t.Errorf("the DROP gave %v", err)
 	}
 }
 
-func TestKnownBugAnOldCopyKeepsADeletedRow(t *testing.T) {
+// Only the history would show a deletion.
+func TestAnOldCopyKeepsNoDeletedRow(t *testing.T) {
 	t.Parallel()
-	block, err := dropAfterRetention(t, "DELETE FROM t WHERE id = 1", "LOCK t")
-	var bug error
-	if err == nil && block.Try("COMMIT") == nil && block.Int("SELECT count(*) FROM copy") == 2 {
-		bug = errors.New("a row that was deleted lives on in the copy")
+	if err := dropAfterRetention(t, "DELETE FROM t WHERE id = 1", "LOCK t"); testcluster.Code(err) != pgerr.SerializationFailure {
+		t.Errorf("the DROP gave %v", err)
 	}
-	knownbug.Expect(t, bug)
 }

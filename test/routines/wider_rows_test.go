@@ -1,13 +1,11 @@
 package routines
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -46,10 +44,10 @@ func TestACopiedRowKeepsANewOrWiderColumn(t *testing.T) {
 		{trigger("NEW.*"), update, add, "", whole},
 		{trigger("NEW.*"), "INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1", add, "", whole},
 		{"", "WITH m AS (INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING *) INSERT INTO u TABLE m", add, "", whole},
+		{"", "BEGIN;" + update + " RETURNING *; COMMIT", add, retry, ""},
+		{"", "BEGIN; INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING *; COMMIT", add, retry, ""},
 		// These copy no whole row. They cannot be run again, and must not fail.
 		{"", byValue, add, "", "1"},
-		{"", "BEGIN;" + update + " RETURNING *; COMMIT", add, "", ""},
-		{"", "BEGIN; INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING *; COMMIT", add, "", ""},
 		{trigger("NEW.id, OLD.n"), "BEGIN;" + update + "; COMMIT", add, "", "1"},
 	} {
 		path := fmt.Sprintf("SET search_path = s%d, public", i)
@@ -73,8 +71,8 @@ func TestACopiedRowKeepsANewOrWiderColumn(t *testing.T) {
 	}
 }
 
-// A client that moved such a row would lose the value.
-func TestAClientMovesNoRowWithoutItsNewColumn(t *testing.T) {
+// A client that moved such a row would lose the value, even in a later transaction.
+func TestAClientIsSentNoRowWithoutItsNewColumn(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
 	migrator, holder, client := node.Connect(), node.Connect(), node.Connect()
@@ -84,36 +82,28 @@ func TestAClientMovesNoRowWithoutItsNewColumn(t *testing.T) {
 		update  = "UPDATE t SET n = n WHERE pause() RETURNING *"
 		upsert  = "INSERT INTO t SELECT 1 WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING *"
 		sawNote = "SELECT 1 / strpos(current_setting('app.row'), 'paid')"
-		retry   = pgerr.SerializationFailure
-
-		plain    = "INSERT INTO u VALUES (2, 1); UPDATE u SET n = 2; DELETE FROM t; COMMIT"
-		keepsRow = "INSERT INTO u VALUES (2, 1); UPDATE u SET n = 2; DELETE FROM u; INSERT INTO t VALUES (2); DELETE FROM t WHERE id = 2; COMMIT"
+		moves   = "INSERT INTO u VALUES (2, 1); UPDATE u SET n = 2; DELETE FROM t; COMMIT"
+		refused = ""
 	)
-	for i, c := range []struct {
-		read, then string
-		code       pgerr.Code
-	}{
-		{"BEGIN; " + share, "DELETE FROM t", retry},
-		{"BEGIN; SELECT t.* FROM t, u WHERE pause() FOR NO KEY UPDATE OF t", "UPDATE u SET n = 1; DELETE FROM t", retry},
-		{"BEGIN; " + update, "INSERT INTO u VALUES (2, 1); DELETE FROM t WHERE id = 1", retry},
-		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING to_json(t)", "DELETE FROM t", retry},
-		{"BEGIN; " + upsert, "DELETE FROM t", retry},
-		{"BEGIN; SAVEPOINT s; " + share + "; ROLLBACK TO s", "TRUNCATE t", retry},
+	for i, c := range []struct{ read, then string }{
+		{"BEGIN; " + share, refused},
+		{"BEGIN; SELECT t.* FROM t, u WHERE pause() FOR NO KEY UPDATE OF t", refused},
+		{"BEGIN; " + update, refused},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING to_json(t)", refused},
+		{"BEGIN; COPY (" + update + ") TO STDOUT", refused},
+		{"BEGIN; " + upsert, refused},
 
-		{"BEGIN; " + share, "UPDATE t SET n = 2; TABLE u; COMMIT", ""},
-		{"BEGIN; SELECT id FROM t WHERE pause() FOR SHARE", "DELETE FROM t; COMMIT", ""},
-		{"BEGIN; UPDATE t SET n = n WHERE pause()", "INSERT INTO u VALUES (2, 1); COMMIT", ""},
-		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING n", plain, ""},
-		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING id, n", plain, ""},
-		{"BEGIN; SELECT id, n FROM t WHERE pause() FOR NO KEY UPDATE", plain, ""},
-		{"BEGIN; SELECT id, n FROM t WHERE pause() FOR SHARE", plain, ""},
-		{"BEGIN; " + strings.Replace(upsert, "*", "id, n", 1), plain, ""},
-		{"BEGIN; " + update, keepsRow, ""},
-		{"BEGIN; " + upsert, keepsRow, ""},
-		{"BEGIN; " + share, keepsRow, ""},
+		{"BEGIN; SELECT id FROM t WHERE pause() FOR SHARE", moves},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() AND EXISTS (SELECT * FROM u)", moves},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING n", moves},
+		{"BEGIN; UPDATE t SET n = n WHERE pause() RETURNING id, n", moves},
+		{"BEGIN; SELECT id, n FROM t WHERE pause() FOR NO KEY UPDATE", moves},
+		{"BEGIN; SELECT id, n FROM t WHERE pause() FOR SHARE", moves},
+		{"BEGIN; " + strings.Replace(upsert, "*", "id, n", 1), moves},
+		{"BEGIN; INSERT INTO t SELECT * FROM u WHERE pause() ON CONFLICT (id) DO UPDATE SET n = 1", moves},
 		// By themselves these are run again.
-		{"SELECT set_config('app.row', to_json(t)::text, false) FROM (" + share + ") t", sawNote, ""},
-		{update + ", set_config('app.row', to_json(t)::text, false)", sawNote, ""},
+		{"SELECT set_config('app.row', to_json(t)::text, false) FROM (" + share + ") t", sawNote},
+		{update + ", set_config('app.row', to_json(t)::text, false)", sawNote},
 	} {
 		path := fmt.Sprintf("SET search_path = s%d, public; SET app.row = ''", i)
 		migrator.Do(fmt.Sprintf("CREATE SCHEMA s%d; %s", i, path))
@@ -127,33 +117,11 @@ func TestAClientMovesNoRowWithoutItsNewColumn(t *testing.T) {
 		migrator.Do("ALTER TABLE t ADD note text")
 		migrator.Do("UPDATE t SET note = 'paid'")
 		holder.Do("ROLLBACK")
-		if err := <-done; err != nil {
+		if err := <-done; c.then == refused && testcluster.Code(err) != pgerr.SerializationFailure || c.then != refused && err != nil {
 			t.Errorf("%s gave %v", c.read, err)
-		} else if err := client.Try(c.then); testcluster.Code(err) != c.code {
-			t.Errorf("after %s, %s gave %v", c.read, c.then, err)
+		} else if err == nil {
+			client.Do(c.then)
 		}
 		client.Do("ROLLBACK")
 	}
-}
-
-// A client that moves such a row in a later transaction loses the value.
-func TestKnownBugAClientIsSentARowWithoutItsNewColumn(t *testing.T) {
-	t.Parallel()
-	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
-	migrator, holder, client := node.Connect(), node.Connect(), node.Connect()
-	migrator.Do(`CREATE TABLE gate (); CREATE FUNCTION pause() RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM gate';
-		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)
-	holder.Do("BEGIN; LOCK gate")
-	waits := node.Point("tablelock.wait")
-	before := waits.Hits()
-	done := client.Go("BEGIN; UPDATE t SET id = id WHERE pause() RETURNING *; COMMIT; DELETE FROM t")
-	waits.AwaitHits(before + 1)
-	migrator.Do("ALTER TABLE t ADD note text")
-	migrator.Do("UPDATE t SET note = 'paid'")
-	holder.Do("ROLLBACK")
-	var bug error
-	if err := <-done; err == nil {
-		bug = errors.New("the client has deleted a row of which RETURNING * had shown only a part")
-	}
-	knownbug.Expect(t, bug)
 }

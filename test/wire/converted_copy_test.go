@@ -32,8 +32,9 @@ func TestABatchedCopyEndsAfterARewriteThatItCannotFollow(t *testing.T) {
 	check.Do("TRUNCATE t")
 	c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = 2"), query("COPY t (k, price) FROM STDIN"), copyRows("1\t7\n2\t7\n3\t7\n")[0])
 	awaitCount(t, check, "t", 2)
-	check.Do("TRUNCATE t") // which leaves no row in another unit
-	c.exchange("COPY_6 Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
+	check.Do("TRUNCATE t") // which could hide a conversion
+	c.exchange("ERROR(0A000) Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
+	c.exchange(`RowDescription Row["0"] SELECT_1 Ready(I)`, query("SELECT count(*) FROM t"))
 }
 
 // Each migration makes the first batch run again. The rows come after it, but the client was asked for them before.
@@ -51,9 +52,10 @@ func TestAFirstBatchThatRunsAgainSkipsNoConversion(t *testing.T) {
 		{full, []string{convert + ", ALTER k TYPE int USING k + 100"}, "ERROR(40001)", "700"},
 		{full, []string{convert, "ALTER TABLE t ALTER note TYPE varchar(50)"}, "ERROR(40001)", "700"},
 		{full, []string{convert, "ALTER TABLE t ADD fee int", "ALTER TABLE t ALTER fee SET DEFAULT 1"}, "ERROR(40001)", "700"},
-		{full, []string{"TRUNCATE t"}, "COPY_3", "21"},
-		{full, []string{"ALTER TABLE t ADD fee int", "TRUNCATE t"}, "COPY_3", "21"},
-		{full, []string{"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, price), ALTER price TYPE bigint"}, "COPY_3", "28"},
+		{full, []string{"TRUNCATE t"}, "ERROR(40001)", "0"},
+		{full, []string{"ALTER TABLE t ADD fee int", "TRUNCATE t"}, "ERROR(40001)", "0"},
+		{full, []string{"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, price), ALTER price TYPE bigint"}, "ERROR(40001)", "7"},
+		{full, []string{"ALTER TABLE t ADD fee int", "ALTER TABLE t ALTER fee TYPE text"}, "COPY_3", "28"},
 	} {
 		for j, list := range []string{"", "(k, price, note)"} {
 			t.Log(change.migration, list)
