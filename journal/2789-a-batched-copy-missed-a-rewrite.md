@@ -1,6 +1,6 @@
 # A batched COPY missed a rewrite
 
-Status: current.
+Status: superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion.
 Subject: Bugs that independent checks found.
 
 **Found by** an independent check. After `USING price * 100` and a second rewrite between two batches, a `COPY` succeeded with rows in two units.

@@ -1,6 +1,6 @@
 # A BEGIN after a DROP and a CREATE kept no writer out
 
-Status: current.
+Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
 Subject: Bugs that independent checks found.
 
 An independent check sent `DROP TABLE t; CREATE TABLE t (...); BEGIN` as one query. Another client's insert was confirmed, and went with the old table at the `COMMIT`.

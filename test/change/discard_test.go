@@ -88,7 +88,7 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 	copyAndDiscard := func(before, write, rest string, want pgerr.Code) {
 		run("CREATE TABLE child (id int REFERENCES t); COMMIT; "+before, func(f *fixture, other *testcluster.Conn) {
 			other.Do(write)
-			f.want(write+", and then "+rest, testcluster.Code(f.admin.Try(rest+"; COMMIT")), want)
+			f.want(write+", and then "+rest, testcluster.Code(f.admin.Try(strings.ReplaceAll(rest, "@", fmt.Sprint("s", cases))+"; COMMIT")), want)
 		})
 	}
 	for _, c := range []struct { // no read from before the lock is harmless, and nothing makes up for one
@@ -113,6 +113,7 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		{"INSERT INTO log SELECT sum(v) FROM t", "LOCK t; ALTER TABLE t DROP v", retry},
 		{"DROP INDEX by_v; CREATE INDEX ON t (id) WHERE v > 0; COMMIT; BEGIN; INSERT INTO log SELECT id FROM t WHERE v > 0", "LOCK t; ALTER TABLE t DROP v", retry},
 		{"SAVEPOINT s; LOCK t; TABLE t; ROLLBACK TO s; INSERT INTO log VALUES (1)", "LOCK t; DROP TABLE t CASCADE", retry},
+		{archive, "ALTER SCHEMA @ RENAME TO old_@", retry},
 		{"DECLARE c CURSOR FOR TABLE t", "ALTER TABLE t DROP v; FETCH ALL c", retry},
 		{"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE log", "LOCK t; ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old", retry},
 

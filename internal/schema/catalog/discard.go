@@ -15,11 +15,11 @@ func (s *Schema) Truncates(id TableID) bool {
 
 // DiscardedOf says what the transaction has dropped, emptied or renamed: the whole table, or else the columns in some slots.
 func (s *Schema) DiscardedOf(id TableID) (whole bool, slots []int) {
-	if !s.Drafts(id) || !s.OthersCanWrite(id) {
+	if !s.OthersCanWrite(id) {
 		return false, nil
 	}
 	old, t := s.Published().TableByID(id), s.tables[id]
-	if t == nil || s.Truncates(id) || t.FullName() != old.FullName() {
+	if t == nil || s.Truncates(id) || t.FullName() != old.FullName() || s.renamesScope(old.Namespace) {
 		return true, nil
 	}
 	for slot := range old.Columns {
@@ -34,4 +34,9 @@ func (s *Schema) DiscardedOf(id TableID) (whole bool, slots []int) {
 func (s *Schema) Discards(id TableID) bool {
 	whole, slots := s.DiscardedOf(id)
 	return whole || len(slots) > 0
+}
+
+func (s *Schema) renamesScope(namespace TableID) bool {
+	was, is := s.Published().Scope(namespace), s.Scope(namespace)
+	return was != nil && is != nil && was.Name != is.Name
 }
