@@ -13,7 +13,7 @@ func TestABatchedCopyEndsAfterARewriteThatItCannotFollow(t *testing.T) {
 		{convert, "ALTER TABLE t ALTER note TYPE varchar(50)"},
 		{convert + ", ALTER k TYPE int USING -k"},
 		{convert + ", ADD n serial"},
-		{"ALTER TABLE t ADD cents int", "UPDATE t SET cents = price * 100", "ALTER TABLE t DROP price; ALTER TABLE t RENAME cents TO price"},
+		{"ALTER TABLE t ADD cents int", "UPDATE t SET cents = price * 100", "ALTER TABLE t DROP price", "ALTER TABLE t RENAME cents TO price"},
 		{"BEGIN; SAVEPOINT s; " + convert + "; COMMIT"},
 	} {
 		c := connect(t, node)

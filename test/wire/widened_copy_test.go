@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -19,7 +20,9 @@ func TestABatchedCopyWithoutAListGoesOnAfterANewColumn(t *testing.T) {
 		c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = 2"), query("COPY t FROM STDIN"), copyRows("1\t7\n2\t7\n3\t7\n")[0])
 		awaitCount(t, check, "t", 2)
 		t.Log(change.migration)
-		check.Do("ALTER TABLE t " + change.migration)
+		for statement := range strings.SplitSeq("ALTER TABLE t "+change.migration, "; ") { // in a block, the rename would wait for the COPY
+			check.Do(statement)
+		}
 		c.exchange(change.outcome+" Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
 		c.exchange(`RowDescription Row["1"] SELECT_1 Ready(I)`, query("SELECT count(DISTINCT to_jsonb(t) - 'k') FROM t"))
 	}
@@ -38,7 +41,10 @@ func TestACopyWithoutAListGoesOnAfterANewColumnInItsFirstBatch(t *testing.T) {
 		check.Do("DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, price int)")
 		c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = "+change.batch), query("COPY t FROM STDIN"))
 		t.Log(change.migration)
-		check.Do("ALTER TABLE t ADD fee int; ALTER TABLE t " + change.migration) // which makes the batch run again
+		// This makes the batch run again. In a block, the rename would wait for the COPY.
+		for statement := range strings.SplitSeq("ALTER TABLE t ADD fee int; ALTER TABLE t "+change.migration, "; ") {
+			check.Do(statement)
+		}
 		c.exchange(change.outcome+" Ready(I)", copyRows("1\t7\n2\t7\n3\t7\n")...)
 		c.exchange(fmt.Sprintf("RowDescription Row[%q] SELECT_1 Ready(I)", change.sum), query("SELECT coalesce(sum(price), 0) FROM t"))
 	}
