@@ -2,6 +2,7 @@ package routines
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -41,12 +42,12 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 		{copies, "SELECT f()", "ALTER TABLE t DROP legacy, ADD spare int", "SELECT balance FROM t", "100 100"},
 		{returns, "INSERT INTO seen SELECT balance FROM f()", "ALTER TABLE t DROP legacy, ADD spare int", "TABLE seen", "100"},
 		{trigger, insert, "ALTER TABLE t ADD fee int DEFAULT 1;" + books("new.balance * 100 + new.fee"), "TABLE ledger", "701"},
-		{trigger, insert, "ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME balance TO id;" + books("new.id * 100"), "TABLE ledger", "700"},
+		{trigger, insert, "ALTER TABLE t RENAME id TO x | ALTER TABLE t RENAME balance TO id |" + books("new.id * 100"), "TABLE ledger", "700"},
 		{guarded, "SELECT f()", "ALTER TABLE t DROP legacy", "SELECT balance FROM t", "101"},
 		{rereads, "SELECT f()", "ALTER TABLE t ALTER balance TYPE bigint USING balance * 100", "SELECT f()", "10000"},
 		{rereads, "SELECT f()", "ALTER TABLE t RENAME balance TO x; ALTER TABLE t RENAME credit TO balance", "SELECT f()", "5000"},
 		{rereads + "; CREATE TABLE u AS SELECT 1 AS balance", "SELECT f()", "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t", "SELECT f()", "1"},
-		{archives("INSERT INTO old SELECT new.*"), "INSERT INTO t VALUES (2, 0, 7)", "ALTER TABLE t DROP credit; ALTER TABLE old DROP credit", "SELECT balance FROM old", "7"},
+		{archives("INSERT INTO old SELECT new.*"), "INSERT INTO t VALUES (2, 0, 7)", "ALTER TABLE t DROP credit | ALTER TABLE old DROP credit", "SELECT balance FROM old", "7"},
 		{archives("INSERT INTO old SELECT new.*"), "INSERT INTO t VALUES (2, 0, 7)", "ALTER TABLE old RENAME TO history;" + keeps("INSERT INTO history SELECT new.*"), "SELECT balance FROM history", "7"},
 		// A block is not run again, so these show that a harmless change fails nothing.
 		{trigger, "BEGIN;" + insert + "; COMMIT", "ALTER TABLE t ADD fee int; ALTER TABLE ledger ADD note text", "SELECT cents FROM ledger", "700"},
@@ -61,7 +62,9 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 		before := waits.Hits()
 		done := caller.Go(c.call)
 		waits.AwaitHits(before + 1)
-		migrator.Do(c.migration)
+		for transaction := range strings.SplitSeq(c.migration, "|") { // a block would wait to drop or rename what the call writes
+			migrator.Do(transaction)
+		}
 		holder.Do("ROLLBACK")
 		if err := <-done; err != nil {
 			t.Errorf("%s beside %s: %v", c.call, c.migration, err)
