@@ -128,11 +128,13 @@ func keepTheLockOfEarlierDDL(f *fixture, other *testcluster.Conn) {
 
 func commitIntoARotatedTable(f *fixture, other *testcluster.Conn) {
 	other.Do("BEGIN; INSERT INTO log VALUES (1)")
-	f.admin.Do("ALTER TABLE log RENAME TO old_log; CREATE TABLE log (id bigint)")
+	f.admin.Do("ALTER TABLE log RENAME TO old_log")
+	f.admin.Do("CREATE TABLE log (id bigint)")
 	other.Fails(pgerr.SerializationFailure, "COMMIT")
 
 	other.Do("BEGIN; INSERT INTO log VALUES (2)")
-	f.admin.Do("ALTER TABLE log RENAME TO events; CREATE VIEW log AS SELECT * FROM events")
+	f.admin.Do("ALTER TABLE log RENAME TO events")
+	f.admin.Do("CREATE VIEW log AS SELECT * FROM events")
 	other.Fails(pgerr.SerializationFailure, "COMMIT")
 	other.Do("INSERT INTO events VALUES (3)")
 	f.wantRows("SELECT id FROM log UNION ALL SELECT id FROM old_log", "3")

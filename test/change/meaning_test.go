@@ -45,6 +45,7 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 		serializable = "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO log VALUES (1); "
 		cursor       = "BEGIN; DECLARE c CURSOR FOR SELECT price_of(i) FROM generate_series(1, 3) i; FETCH c"
 		swapColumns  = "ALTER TABLE item RENAME price TO old; ALTER TABLE item RENAME cents TO price"
+		swapInSteps  = "ALTER TABLE item RENAME price TO old | ALTER TABLE item RENAME cents TO price" // a block would wait for a writer
 		swapTables   = "ALTER TABLE item RENAME TO old; ALTER TABLE copy RENAME TO item"
 		sameView     = "CREATE OR REPLACE VIEW prices AS SELECT price FROM item"
 		harmless     = "ALTER TABLE item ADD note text, DROP cents; ALTER TABLE item RENAME at TO made | CREATE INDEX ON item (price) |" + sameView
@@ -59,9 +60,9 @@ func TestATransactionCarriesNothingAcrossAChangeOfMeaning(t *testing.T) {
 		{"BEGIN; " + read + " FOR UPDATE", swapColumns, "UPDATE item SET price = 11", retry},
 		{"BEGIN; " + read, swapColumns, "INSERT INTO log VALUES (10)", retry},
 		{"BEGIN; TABLE prices", swapColumns + "|" + sameView, "UPDATE item SET price = 11", retry},
-		{insert, swapColumns, read, retry},
-		{insert, swapColumns, "COMMIT", retry},
-		{insert, "ALTER TABLE item RENAME TO old; CREATE VIEW item AS TABLE copy", "COMMIT", retry},
+		{insert, swapInSteps, read, retry},
+		{insert, swapInSteps, "COMMIT", retry},
+		{insert, "ALTER TABLE item RENAME TO old | CREATE VIEW item AS TABLE copy", "COMMIT", retry},
 		{serializable + read, swapTables, "COMMIT", retry},
 		{serializable + "TABLE prices", "CREATE OR REPLACE VIEW prices AS SELECT price FROM copy", "COMMIT", retry},
 		{"BEGIN; INSERT INTO log VALUES (1)", "BEGIN; ALTER TABLE log ALTER n TYPE numeric; COMMIT", "TABLE log", retry},

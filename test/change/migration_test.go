@@ -118,14 +118,15 @@ func validateWithoutRows(f *fixture, other *testcluster.Conn) {
 	other.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO old SELECT id FROM t; COMMIT")
 	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
 
-	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t; DROP TABLE t")
+	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t")
 	other.Do("DELETE FROM t")
-	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.admin.Fails(pgerr.SerializationFailure, "DROP TABLE t")
+	f.admin.Do("ROLLBACK")
 	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t, old; DROP TABLE t; COMMIT")
 }
 
 func discardWithoutCopying(f *fixture, other *testcluster.Conn) {
-	for _, block := range []string{"ALTER TABLE t ADD w int", "ALTER TABLE t DROP v", "DROP TABLE t"} {
+	for _, block := range []string{"ALTER TABLE t ADD w int", "ALTER TABLE t DROP v"} {
 		f.admin.Do("BEGIN; " + block)
 		other.Do("INSERT INTO t (id) SELECT max(id) + 1 FROM t")
 		f.admin.Do("COMMIT")

@@ -9,7 +9,7 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
-// A rename waits for no writer. If one committed afterwards, its rows could miss a copy of the table.
+// A rename by itself waits for no writer. If one committed afterwards, its rows could miss a copy of the table.
 func TestAWriterDoesNotCommitIntoARenamedTable(t *testing.T) {
 	f := startEmpty(t)
 	writer := f.owner.Connect()
@@ -21,8 +21,8 @@ func TestAWriterDoesNotCommitIntoARenamedTable(t *testing.T) {
 		{insert, "ALTER TABLE @.log RENAME TO old", "", false},
 		{insert, "ALTER SCHEMA @ RENAME TO old_@", "", false},
 		{insert, "ALTER SCHEMA @ RENAME TO old_@; CREATE SCHEMA @; CREATE TABLE @.log (id int)", "", false},
-		{insert, "CREATE SCHEMA old_@; ALTER TABLE @.log SET SCHEMA old_@", "", false},
-		{insert, "ALTER TABLE @.log RENAME TO old; COMMIT; ALTER TABLE @.old ALTER v TYPE text", "TABLE @.old", false},
+		{insert, "CREATE SCHEMA old_@ | ALTER TABLE @.log SET SCHEMA old_@", "", false},
+		{insert, "ALTER TABLE @.log RENAME TO old | ALTER TABLE @.old ALTER v TYPE text", "TABLE @.old", false},
 		{insert, "ALTER TABLE @.other RENAME TO old", "", true},
 		{"INSERT INTO @.other VALUES (1)", "ALTER TABLE @.log RENAME TO old", "INSERT INTO @.old VALUES (1)", true},
 		{"SAVEPOINT s; " + insert + "; ROLLBACK TO s", "ALTER SCHEMA @ RENAME TO old_@", "INSERT INTO old_@.log VALUES (1)", true},
@@ -32,7 +32,9 @@ func TestAWriterDoesNotCommitIntoARenamedTable(t *testing.T) {
 		in := strings.NewReplacer("@", fmt.Sprint("s", i)).Replace
 		f.admin.Do(in("CREATE SCHEMA @; CREATE TABLE @.log (id int PRIMARY KEY, v int); CREATE TABLE @.other (id int); CREATE VIEW @ AS SELECT id FROM @.log; INSERT INTO @.log VALUES (0)"))
 		writer.Do(in("BEGIN; " + c.before))
-		f.admin.Do(in(c.ddl))
+		for transaction := range strings.SplitSeq(c.ddl, "|") {
+			f.admin.Do(in(transaction))
+		}
 		err := writer.Try(in(c.after + "; COMMIT"))
 		stored := f.admin.Int(in("SELECT max(id) FROM @")) == 1
 		if stored != c.commits || c.commits && err != nil || !c.commits && testcluster.Code(err) != pgerr.SerializationFailure {

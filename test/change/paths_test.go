@@ -123,10 +123,11 @@ func TestBatchedCopyRetriesABatchWhoseCommitFails(t *testing.T) {
 		copied <- err
 	}()
 	f.eventually("the commit to be held", func() bool { return held.Held() == 1 })
-	f.bystander.Connect().Do("TRUNCATE t")
+	f.bystander.Connect().Do("ALTER TABLE t ADD fee int; ALTER TABLE t ALTER fee SET DEFAULT 1") // which the held rows lack
 	held.Release()
 	f.must(<-copied)
 	f.wantIndexed("t", "10 20 30 40 50")
+	f.wantRows("SELECT sum(fee) FROM t", "5")
 }
 
 // Statements are prepared, and run, before an index exists. Their plans are run

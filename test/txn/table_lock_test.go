@@ -204,7 +204,7 @@ func TestDueLocksAreTakenBeforeWorkOnRows(t *testing.T) {
 		create table owner (id int primary key); create table owned (id int references owner on delete cascade)`)
 	const ddl = "alter table a add w int; "
 	for block, want := range map[string]string{
-		ddl + "create index on b (v); drop table under_a":                                   "",
+		ddl + "create index on b (v); drop table under_a":                                   "under_a",
 		"update b set v = 1; select * from a; " + ddl:                                       "",
 		"create table copied as select * from b; " + ddl:                                    "a",
 		ddl + "select count(*) from pg_class join pg_index on oid = indrelid; select 1":     "",
