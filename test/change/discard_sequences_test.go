@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -107,26 +108,33 @@ func TestEachShortBlockKeepsWritersOutOfWhatItDiscards(t *testing.T) {
 	postgres := testcluster.Postgres(t)
 	cases := blockCases([]blockModel{{columns: map[string]string{"v": "v", "x": "x"}}}, rand.New(rand.NewPCG(4150, 1)))
 	const workers = 4
+	var running sync.WaitGroup
 	for worker := range workers {
-		t.Run(fmt.Sprint(worker), func(t *testing.T) {
-			t.Parallel()
-			ours, theirs := newBlockClients(t, node.DSN, worker), newBlockClients(t, postgres, worker)
-			for i := worker; i < len(cases); i += workers {
-				c := cases[i]
-				got, refused := ours.run(c, false, "COMMIT")
-				end := "COMMIT"
-				if refused && c.hasRead && slices.ContainsFunc(c.writes, func(w gapWrite) bool { return !w.waits }) {
-					end = "ROLLBACK"
-					c.steps, c.writes = c.steps[:len(got.writes)], c.writes[:len(got.writes)]
-				} else if refused {
-					t.Errorf("%s %q beside %v got 40001", c.begin, c.steps, c.writes)
-					continue
+		running.Go(func() { // parallel subtests would queue behind other tests, while this one keeps its cluster
+			t.Run(fmt.Sprint(worker), func(t *testing.T) {
+				ours, theirs := newBlockClients(t, node.DSN, worker), newBlockClients(t, postgres, worker)
+				for i := worker; i < len(cases); i += workers {
+					cases[i].compare(t, ours, theirs)
 				}
-				if want, _ := theirs.run(c, true, end); fmt.Sprint(got) != fmt.Sprint(want) {
-					t.Errorf("%s %q beside %v:\n got %v\nwant %v", c.begin, c.steps, c.writes, got, want)
-				}
-			}
+			})
 		})
+	}
+	running.Wait()
+	t.Logf("%d blocks", len(cases))
+}
+
+func (c blockCase) compare(t *testing.T, ours, theirs *blockClients) {
+	got, refused := ours.run(c, false, "COMMIT")
+	end := "COMMIT"
+	if refused && c.hasRead && slices.ContainsFunc(c.writes, func(w gapWrite) bool { return !w.waits }) {
+		end = "ROLLBACK"
+		c.steps, c.writes = c.steps[:len(got.writes)], c.writes[:len(got.writes)]
+	} else if refused {
+		t.Errorf("%s %q beside %v got 40001", c.begin, c.steps, c.writes)
+		return
+	}
+	if want, _ := theirs.run(c, true, end); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("%s %q beside %v:\n got %v\nwant %v", c.begin, c.steps, c.writes, got, want)
 	}
 }
 
@@ -197,8 +205,9 @@ func (c *blockClients) startWrite(b blockCase, gap int) <-chan error {
 	write := b.writes[gap]
 	done := c.writers[gap].Go(write.text)
 	waits := false
-	for ; len(done) == 0 && !waits; time.Sleep(time.Millisecond) {
-		waits = c.watcher.Int("SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND pid = $1", c.pids[gap]) > 0
+	for len(done) == 0 && !waits {
+		time.Sleep(3 * time.Millisecond)
+		waits = len(done) == 0 && c.watcher.Int("SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND pid = $1", c.pids[gap]) > 0
 	}
 	if waits != write.waits {
 		c.Errorf("after %s %q, %q waits: %t", b.begin, b.steps[:gap+1], write.text, waits)

@@ -155,7 +155,7 @@ func outlastRetention(t *testing.T, conn *testcluster.Conn) {
 }
 
 // The table is offline during that commit, so only a statement that was waiting already can get the lock.
-// At a lower level, or with TRUNCATE, the block would lock the table, and the rival would never reach the row.
+// Without its own weaker lock, or with TRUNCATE, the block would lock readers out, and the rival would never reach the row.
 func TestABlockThatReplacesATableNoticesALockLostInItsCommit(t *testing.T) {
 	t.Parallel()
 	cluster, gateway, conn := startWithGateway(t, 4)
@@ -171,7 +171,7 @@ func TestABlockThatReplacesATableNoticesALockLostInItsCommit(t *testing.T) {
 	waiters := func() int { return int(conn.Int("select count(*) from pg_locks where not granted")) }
 	for i, block := range blocks {
 		holder := gateway.Connect()
-		holder.Do(in(fmt.Sprintf("begin isolation level serializable; insert into work values (%d); %s", i, block), i))
+		holder.Do(in(fmt.Sprintf("begin isolation level serializable; lock @ in share mode; insert into work values (%d); %s", i, block), i))
 		rivals = append(rivals, gateway.Connect().Go(in("begin; select from @ for update; commit", i)))
 		awaitTrue(t, "the rival to wait", func() bool { return waiters() > i })
 		holders = append(holders, holder.Go("commit"))
