@@ -179,7 +179,8 @@ func (c *blockClients) run(b blockCase, early bool, end string) (outcome blockOu
 	c.block.Do(b.begin)
 	for i, step := range append(slices.Clip(b.steps), end) {
 		err := c.block.Try(step)
-		if refused = testcluster.Code(err) == pgerr.SerializationFailure; refused {
+		refused = testcluster.Code(err) == pgerr.SerializationFailure
+		if refused {
 			c.block.Do("ROLLBACK")
 			written = written[:i]
 			break
