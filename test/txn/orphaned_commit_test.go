@@ -46,16 +46,32 @@ func TestALockIsNeverLeftOnATableThatALostSessionReplaces(t *testing.T) {
 	}
 
 	// Nobody can know of a job that has not begun. So the lock is granted, and then lost.
-	for _, block := range []string{"truncate test", "drop table test; alter table other rename to test",
-		"alter table test rename to swap; alter table other rename to test; alter table swap rename to other"} {
+	for _, block := range []string{"truncate test", "drop table test", "alter table test rename to swap"} {
 		admission := orphan("admitting", block)
 		holder.Do("begin; lock test in share mode; select from test")
 		job := admin.Int("select max(id) from ledgerline.jobs")
 		admission.Release()
 		admin.Do(fmt.Sprintf("select ledgerline.wait_job(%d)", job))
+		if block != "truncate test" {
+			admin.Do("alter table other rename to test")
+		}
 		if err := holder.Try("select from test"); testcluster.Code(err) != pgerr.SerializationFailure || !strings.Contains(err.Error(), "lost its lock") {
 			t.Errorf("a read after %q: %v", block, err)
 		}
 		holder.Do("rollback")
+	}
+
+	// A block that replaces a table holds its lock, and so needs its session for a commit point. Its job ends without effect.
+	admin.Do("drop table swap")
+	for _, block := range []string{"drop table test; alter table other rename to test",
+		"alter table test rename to swap; alter table other rename to test; alter table swap rename to other"} {
+		admission := orphan("admitting", block)
+		holder.Do("begin; lock test in share mode; select from test")
+		job := admin.Int("select max(id) from ledgerline.jobs")
+		admission.Release()
+		if admin.Try(fmt.Sprintf("select ledgerline.wait_job(%d)", job)) == nil || holder.Int("select count(*) from test") != 1 {
+			t.Errorf("%q has taken effect under another's lock", block)
+		}
+		holder.Do("commit")
 	}
 }
