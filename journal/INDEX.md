@@ -279,6 +279,8 @@ This page is generated. [README.md](README.md) says how.
 | [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
 | [2469](2469-restored-calls-keep-their-routines.md) | A restored polymorphic call could be redirected | current |
 | [2470](2470-a-copied-default-lost-its-sequence.md) | A copied default lost its sequence | current |
+| [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
+| [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
 
 ## Raft and its log
 
@@ -1061,7 +1063,7 @@ This page is generated. [README.md](README.md) says how.
 | [3040](3040-a-lateral-union-after-a-wait.md) | A LATERAL UNION ALL kept its old values after a wait | current |
 | [3041](3041-a-views-column-failed-on-a-skipped-row.md) | A view's column failed on a row that its reader skips | current |
 | [3042](3042-a-setting-was-no-guard.md) | A condition on current_setting was no guard | current |
-| [3043](3043-a-far-date-as-a-bound.md) | A far date failed as the bound of a scan | current |
+| [3043](3043-a-far-date-as-a-bound.md) | A far date failed as the bound of a scan | superseded by [4401](4401-a-comparisons-cast-does-not-fail.md) |
 | [3044](3044-an-old-views-name-without-a-cast.md) | An old view's name without a cast followed the reader's path | current |
 | [3045](3045-casts-of-addresses-get-a-revision.md) | Casts of addresses get a revision | current |
 | [3070](3070-a-stable-call-saw-its-expressions-writes.md) | A STABLE call saw the writes of its own expression | current |
@@ -1178,7 +1180,7 @@ This page is generated. [README.md](README.md) says how.
 | [3401](3401-a-handler-ended-an-error-of-outdated-code.md) | A handler ended an error of outdated code | current |
 | [3402](3402-a-batched-copy-met-a-new-column.md) | A batched COPY ended at a new column | current |
 | [3403](3403-a-columns-collation-was-not-listed.md) | The information schema lacked a column's collation | current |
-| [3404](3404-corners-that-are-left.md) | Two corners still differ from PostgreSQL | current |
+| [3404](3404-corners-that-are-left.md) | Two corners still differ from PostgreSQL | superseded by [4401](4401-a-comparisons-cast-does-not-fail.md) |
 | [3405](3405-a-timeout-let-a-caught-error-escape.md) | A timeout let a caught error escape | current |
 | [3406](3406-arguments-of-execute-saw-each-other.md) | An argument of EXECUTE saw another's write | current |
 | [3420](3420-a-starting-node-gives-its-receipts.md) | A starting node gives its receipts | current |
@@ -1216,7 +1218,7 @@ This page is generated. [README.md](README.md) says how.
 | [3640](3640-others-missed-a-users-table.md) | OTHERS missed a user's missing table | current |
 | [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | current |
 | [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | current |
-| [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | current |
+| [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | superseded by [4400](4400-dates-follow-postgresqls-rules.md) |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | current |
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | current |
 | [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
