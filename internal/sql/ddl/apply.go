@@ -25,8 +25,6 @@ type Context struct {
 
 	System    *plan.System       // for a view's query
 	Sequences *catalog.Sequences // for ALTER SEQUENCE, which has to know the last value
-	// RecordTurn is called before a sequence begins to cycle or changes its direction.
-	RecordTurn func(*expr.Env, *catalog.Sequences, *catalog.Sequence) error
 	// The query of a CREATE TABLE AS may use parameters, or a routine's variables.
 	Parameters []datum.Type
 	Variables  *bind.Variables
@@ -44,7 +42,8 @@ type Context struct {
 	// DropAtCommit is set to a new table that the caller must pass to Drop before its transaction commits.
 	DropAtCommit catalog.TableID
 
-	before      *catalog.Schema // the statement, if that may drop or rename something
+	before      *catalog.Schema // the statement
+	redefined   catalog.TableID // the view or the routine that the statement replaces
 	writtenKeys []writtenKey
 	altered     []catalog.TableID                  // the tables whose columns or constraints the statement may have changed
 	named       map[catalog.TableID][]catalog.Name // see namedByViews; as it was before the statement
@@ -55,17 +54,13 @@ type Context struct {
 func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 	can, cascade := removes(tree)
 	renames := tree.GetRenameStmt() != nil || tree.GetAlterObjectSchemaStmt() != nil
+	c.before = c.Edit.Previous()
 	if can || renames {
-		c.before = c.Schema().EditPrivately(nil).Schema()
 		if c.named, err = c.namedByViews(); err != nil {
 			return "", err
 		}
 	}
-	returned := c.rowsReturnedToViews(tree)
 	command, err = c.dispatch(tree)
-	if err == nil {
-		err = c.checkSameColumns(returned)
-	}
 	if err == nil && c.Options.Path.Temporary != "" {
 		err = c.checkLifetimes()
 	}
@@ -75,7 +70,10 @@ func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 	if can && err == nil {
 		err = c.dropDependents(cascade)
 	} else if renames && err == nil {
-		err = cmp.Or(c.checkStoredNames(), c.renameInViews(c.before, tree.GetRenameStmt().GetNewname()), c.renameInTriggers())
+		err = cmp.Or(c.checkStoredCalls(), c.renameInViews(c.before, tree.GetRenameStmt().GetNewname()), c.renameInTriggers())
+	}
+	if err == nil {
+		err = c.checkMeanings(can || renames)
 	}
 	return command, err
 }
@@ -126,7 +124,11 @@ func (c *Context) dispatch(tree *pg.Node) (command string, err error) {
 	case *pg.Node_DropdbStmt:
 		return "DROP DATABASE", c.skipIf(statement.DropdbStmt.MissingOk, pgerr.InvalidCatalogName, c.dropDatabase(statement.DropdbStmt.Dbname))
 	case *pg.Node_GrantStmt:
-		return map[bool]string{true: "GRANT", false: "REVOKE"}[statement.GrantStmt.IsGrant], c.grantOnScopes(statement.GrantStmt)
+		grant := c.grantOnScopes
+		if GrantsSequences(tree, c.Schema(), c.Options) {
+			grant = c.grantOnSequences
+		}
+		return map[bool]string{true: "GRANT", false: "REVOKE"}[statement.GrantStmt.IsGrant], grant(statement.GrantStmt)
 	case *pg.Node_AlterObjectSchemaStmt:
 		s := statement.AlterObjectSchemaStmt
 		return "ALTER " + kindOf(s.ObjectType), c.skipIf(s.MissingOk, pgerr.UndefinedTable, c.setSchema(s))

@@ -24,9 +24,6 @@ func (a *alterer) addNewColumn(def *pg.ColumnDef, ifNotExists bool) error {
 	if _, taken := t.Column(def.Colname); taken {
 		return a.skipIf(ifNotExists, pgerr.DuplicateColumn, errColumnExists(t, def.Colname))
 	}
-	if err := a.checkNotBuiltByPosition(t); err != nil {
-		return err
-	}
 	if err := a.addColumn(def); err != nil {
 		return bind.At(err, def.Location)
 	}
@@ -51,9 +48,6 @@ func (a *alterer) dropColumn(slot int, command *pg.AlterTableCmd) error {
 		return err
 	}
 	t, cascade := a.table, cascades(command.Behavior)
-	if err := a.checkNotBuiltByPosition(t); err != nil {
-		return err
-	}
 	if err := a.beforeDropColumn(t, slot, cascade); err != nil {
 		return err
 	}
@@ -139,7 +133,7 @@ func (a *alterer) setIdentity(slot int, command *pg.AlterTableCmd) error {
 	}
 	var err error
 	if column.Sequence.ID != 0 {
-		column.Sequence, err = a.alteredSequence(a.table, column.Sequence, options)
+		column.Sequence, err = a.alteredSequence(column.Sequence, options)
 	} else { // this statement has added it
 		err = a.setSequenceOptions(column.Sequence, options)
 	}

@@ -44,7 +44,8 @@ type constraint struct {
 // NewBinder returns a binder without session functions, because the catalog stores
 // what it binds and any node may evaluate it.
 func NewBinder(env *expr.Env, options plan.Options, schema *catalog.Schema) *bind.Binder {
-	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: options.Enums(schema), Routines: options.Routines(schema)}
+	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: options.Enums(schema), Routines: options.Routines(schema),
+		LoadsDump: options.ForwardReferences}
 }
 
 func (c *Context) newBinder() *bind.Binder { return NewBinder(c.Env, c.Options, c.Schema()) }
@@ -137,6 +138,7 @@ func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
 	}
 	if kind, ok := serialKinds[strings.Join(syntax.Names(def.TypeName.Names), ".")]; ok && len(def.TypeName.ArrayBounds) == 0 {
 		column.Type, column.NotNull, column.Sequence = kind.Type(), true, &catalog.Sequence{Start: 1, Increment: 1}
+		column.Sequence.Granted = b.newSequenceACL(b.table.Namespace)
 	} else if column.Type, column.Collation, err = b.columnType(def, column.Name); err != nil {
 		return err
 	}
@@ -208,7 +210,7 @@ func (b *tableBuilder) setDefault(column *catalog.Column, c *pg.Constraint) (err
 	if c.GeneratedWhen == "a" {
 		column.Identity = catalog.IdentityAlways
 	}
-	column.Sequence, err = b.identitySequence(column.Type, c.Options)
+	column.Sequence, err = b.identitySequence(b.table.Namespace, column.Type, c.Options)
 	return err
 }
 
