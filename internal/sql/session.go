@@ -3,11 +3,10 @@ package sql
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"runtime/debug"
 	"time"
 	"unicode/utf8"
 
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -119,7 +118,7 @@ func (s *Session) Location() *time.Location { return s.settings.Planner.Zone }
 func (s *Session) TransactionTime() time.Time {
 	s.block.enter()
 	if s.block.began.IsZero() {
-		s.block.began = time.Now()
+		s.block.began = s.block.messageTime(time.Now())
 	}
 	return s.block.began
 }
@@ -129,7 +128,7 @@ func (s *Session) statementTime(now time.Time) time.Time {
 	if s.calls.env != nil {
 		return s.calls.env.StatementTime
 	} else if s.began.IsZero() {
-		s.began = now
+		s.began = s.block.messageTime(now)
 	}
 	return s.began
 }
@@ -138,7 +137,7 @@ func (s *Session) statementTime(now time.Time) time.Time {
 func (s *Session) setTimes(env *expr.Env) {
 	now := time.Now()
 	if s.block.began.IsZero() {
-		s.block.began = now
+		s.block.began = s.block.messageTime(now)
 	}
 	env.TransactionTime, env.StatementTime = s.block.began, s.statementTime(now)
 }
@@ -177,8 +176,7 @@ func (s *Session) Fail(err error) error {
 // in one statement is no reason to stop a node that holds other clients' data.
 func (s *Session) finishCall(err *error) {
 	if failure := recover(); failure != nil {
-		slog.Error("statement panicked", "panic", failure, "stack", string(debug.Stack()))
-		*err = pgerr.New(pgerr.InternalError, "internal error: %v", failure)
+		*err = contain.Error(failure)
 		s.block.dropSavepoints() // the block's writes cannot be trusted
 	}
 	if *err != nil {

@@ -189,11 +189,11 @@ func (c Cluster) locksView() *plan.Source {
 				}
 			}
 			for _, entry := range c.advisoryLocks(env) {
-				rows = append(rows, advisoryLockRow(entry))
+				rows = append(rows, advisoryLockRow(env, entry))
 			}
 			entries, _ := c.tableLocks(env)
 			for _, entry := range withoutColumns(entries) {
-				rows = append(rows, tableLockRow(env, entry))
+				rows = append(rows, c.tableLockRow(env, entry))
 			}
 			return rows, err
 		},
