@@ -166,7 +166,7 @@ func (t *Txn) TranscribeDDL(ctx context.Context) error {
 func (h *ddlHistory) markTranscribed(published *catalog.Schema, changes []catalog.Change) []catalog.Change {
 	for i, c := range changes {
 		old := published.TableByID(c.ID)
-		if old != nil && c.New != nil && c.New.Primary().ID != old.Primary().ID && slices.Contains(h.transcribed, c.ID) {
+		if slices.Contains(h.transcribed, c.ID) && old != nil && c.New != nil && c.New.Primary().ID != old.Primary().ID {
 			changes[i].Needs |= catalog.Transcribed
 		}
 	}

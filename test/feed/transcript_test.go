@@ -28,6 +28,9 @@ func TestAHiddenWriteArrives(t *testing.T) {
 		{"inserts", "", "CREATE SCHEMA s; CREATE TABLE s.brief (id int); INSERT INTO s.brief VALUES (7); DROP SCHEMA s CASCADE", "insert brief 7"},
 		{"inserts", "", "CREATE UNLOGGED TABLE brief (id int); INSERT INTO brief VALUES (7); DELETE FROM brief; DROP TABLE brief", ""},
 		{"inserts", "", "CREATE TEMP TABLE brief (id int); INSERT INTO brief VALUES (7); DELETE FROM brief; DROP TABLE brief", ""},
+		// The block changes an object that has no primary index too.
+		{"inserts", "CREATE SCHEMA s; CREATE VIEW s.v AS SELECT 1; ",
+			"INSERT INTO t VALUES (3, 3); DELETE FROM t; CREATE OR REPLACE VIEW s.v AS SELECT 2", "insert t 3|3"},
 		{"updates", "", "UPDATE t SET u = 0 WHERE id = 1; UPDATE t SET u = 1 WHERE id = 2; UPDATE t SET u = 2 WHERE id = 1", "update t 1|0, update t 2|1, update t 1|2"},
 		// A subscriber checks the index after each row, and we only after each statement.
 		{"updates", "", "UPDATE t SET u = u + 1; UPDATE t SET u = u + 1", "update t 2|3, update t 1|2, update t 2|4, update t 1|3"},
