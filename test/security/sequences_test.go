@@ -101,4 +101,11 @@ func TestSequencesOfFormatSixKeepTheirUsers(t *testing.T) {
 	} {
 		admin.Fails(pgerr.UndefinedTable, offThePath)
 	}
+
+	// A backup has the body as format 6 stored it, and a restore loads it with these settings.
+	admin.Do("DROP FUNCTION stored; SET check_function_bodies = off; SET search_path = pg_catalog")
+	admin.Do("CREATE FUNCTION tenant.stored() RETURNS bigint RETURN pg_catalog.nextval('old')")
+	if drawn, last := admin.Int("SELECT tenant.stored()"), admin.Int("SELECT currval('public.old')"); drawn != last {
+		t.Errorf("the loaded function gave %d, and the sequence of public is at %d", drawn, last)
+	}
 }

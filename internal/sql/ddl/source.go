@@ -115,8 +115,9 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 			source.Uses = append(source.Uses, found.Record.ID)
 		}
 		return ""
-	}, Missing: func(parts []string) { // which would mean that of public once it is stored
-		if _, found := c.Schema().Sequence(c.Schema().FindParts(c.Options.Path, append([]string{catalog.PublicName}, parts...))); found {
+	}, Missing: func(parts []string) { // which would mean that of public once it is stored, as only a dump's text may
+		_, found := c.Schema().Sequence(c.Schema().FindParts(c.Options.Path, append([]string{catalog.PublicName}, parts...)))
+		if found && !binder.LoadsDump {
 			err = pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", parts[0])
 		}
 	}}.Walk(n)
