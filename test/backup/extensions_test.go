@@ -39,12 +39,15 @@ func TestADatabaseFromBeforeHasEachExtensionWithoutATwin(t *testing.T) {
 		CREATE TRIGGER skip BEFORE UPDATE ON t FOR EACH ROW WHEN (similarity(old.s, new.s) = 1) EXECUTE FUNCTION suppress_redundant_updates_trigger();
 		CREATE FUNCTION similarity(text, text) RETURNS real RETURN 7;
 		CREATE VIEW newer AS SELECT similarity('a', 'a')`)
+	old.Do(`CREATE FUNCTION digest(anyelement, text) RETURNS bytea LANGUAGE sql AS $$SELECT 'mine'::bytea$$;
+		CREATE VIEW loose AS SELECT length(digest(1, 'md5')) AS mine, length(digest('a'::text, 'md5')) AS theirs`)
 	old.Do(`CREATE DATABASE "Other"`)
 	wantWhole := func(node *testcluster.Node) {
 		t.Helper()
 		conn := node.Connect()
 		expect(t, conn, listExtensions, "btree_gin pg_stat_statements pgcrypto uuid-ossp")
 		expect(t, conn, "SELECT *, similarity('a', 'a') FROM older, newer", "1|1|t|7|7")
+		expect(t, conn, "SELECT * FROM loose", "4|16") // a namesake that is no twin
 		expect(t, conn, "WITH changed AS (UPDATE t SET s = s RETURNING s) SELECT count(*) FROM changed", "0")
 		conn.Do("BEGIN; INSERT INTO t VALUES ('b'); ROLLBACK")
 		conn.Fails(pgerr.DuplicateFunction, "CREATE EXTENSION pg_trgm")

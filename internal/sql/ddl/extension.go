@@ -86,6 +86,9 @@ func errTwin(twin *catalog.Table, extension string) error {
 // checkTakesNoStoredCall refuses an extension whose function might fit a stored call better than the routine that the
 // call means. The call's casts rule that out, except for a parameter that is polymorphic or variadic.
 func (c *Context) checkTakesNoStoredCall(database *catalog.Table, extension string) error {
+	if c.Options.ImpliedExtensions {
+		return nil // a restore has bound its calls beside the extension's functions, so they keep their meaning only with it
+	}
 	for _, t := range c.Schema().Objects() {
 		for _, id := range t.RoutineUses() {
 			callee := c.Schema().ObjectByID(id)
