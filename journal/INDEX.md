@@ -37,6 +37,7 @@ This page is generated. [README.md](README.md) says how.
 | [1710](1710-a-fixed-quorum-of-registers.md) | A fixed quorum of registers in place of witnesses | Time |
 | [1711](1711-hide-the-rounds-of-the-time-quorum.md) | Hide the rounds of the time quorum | Time |
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | Time |
+| [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | Time |
 | [28](028-parallel-commits.md) | Use parallel commits: a transaction is committed once all its shards have prepared | Transactions, isolation and locks |
 | [39](039-isolation-levels-and-row-locks.md) | Match PostgreSQL's isolation levels, with row locks at the shard leader | Transactions, isolation and locks |
 | [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | Transactions, isolation and locks |
@@ -56,9 +57,11 @@ This page is generated. [README.md](README.md) says how.
 | [2220](2220-schemas-and-databases-are-records.md) | Schemas and databases are records of the catalog | Views, sequences and catalogs |
 | [4350](4350-ddl-compares-what-a-text-means.md) | DDL compares what a stored text means before and after | Views, sequences and catalogs |
 | [2240](2240-run-functions-at-the-gateway.md) | Run functions at the gateway, as statements that interrupt their caller | Functions and triggers |
+| [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | Functions and triggers |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | Functions and triggers |
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | The change feed |
 | [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | The change feed |
+| [4100](4100-the-feed-sends-writes.md) | The feed sends writes, and not just outcomes | The change feed |
 | [334](334-logical-backups.md) | Back up with COPY at one retained snapshot, and restore in recorded batches | Backups, restores and undo |
 | [2202](2202-increments-and-imports-replay-a-feed.md) | Increments and imports replay a feed | Backups, restores and undo |
 | [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | Backups, restores and undo |
@@ -134,6 +137,7 @@ This page is generated. [README.md](README.md) says how.
 | [2760](2760-a-list-of-duplicates-held-up-a-connection.md) | A list of duplicates held up a connection | current |
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
 | [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
+| [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
 
 ### Bugs that independent checks found
 
@@ -396,6 +400,7 @@ This page is generated. [README.md](README.md) says how.
 | [1940](1940-advance-a-snapshot-at-its-first-read.md) | Let a query's first read advance its snapshot | current |
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | current |
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
+| [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
 
 ### Bugs that independent checks found
 
@@ -460,6 +465,7 @@ This page is generated. [README.md](README.md) says how.
 | [2300](2300-a-victim-finds-its-deadlock-twice.md) | A victim finds its deadlock twice before it aborts | current. It corrects [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) for [1920](1920-a-waiter-keeps-its-place.md) |
 | [2534](2534-a-snapshot-lost-with-the-lease.md) | A statement that lost its snapshot with its node's lease was told not to retry | current |
 | [3004](3004-a-snapshot-lost-between-statements.md) | A block that lost its snapshot between two statements was told not to retry | current |
+| [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
 
 ### Bugs that independent checks found
 
@@ -694,6 +700,7 @@ This page is generated. [README.md](README.md) says how.
 | [2242](2242-add-a-trigger-and-then-wait-for-earlier-writers.md) | Add a trigger, and then wait for the earlier writers | superseded by [2270](2270-a-commit-that-missed-a-trigger-fails.md) |
 | [2270](2270-a-commit-that-missed-a-trigger-fails.md) | A commit that has missed a trigger fails | current |
 | [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
+| [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
 
 ### Bugs that independent checks found
@@ -742,13 +749,13 @@ This page is generated. [README.md](README.md) says how.
 | [3502](3502-an-outer-join-skipped-a-users-to-json.md) | An outer join skipped a user's to_json | current |
 | [3530](3530-others-caught-an-upgrades-refusal.md) | OTHERS caught the refusal of an upgrade or an invalid index | current |
 | [3531](3531-others-missed-bad-input.md) | OTHERS missed plain bad input | current |
-| [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | current |
-| [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | current |
+| [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
+| [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
 | [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
 | [3640](3640-others-missed-a-users-table.md) | OTHERS missed a user's missing table | current |
 | [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | current |
-| [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | current |
+| [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
 | [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 
@@ -802,7 +809,9 @@ This page is generated. [README.md](README.md) says how.
 | Entry | Title | Status |
 |--:|---|---|
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | current |
-| [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | current |
+| [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | superseded in part by [4100](4100-the-feed-sends-writes.md) and [4101](4101-positions-and-ids-in-the-feed-rise.md) |
+| [4100](4100-the-feed-sends-writes.md) | The feed sends writes, and not just outcomes | current |
+| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current |
 
 ### Bugs that independent checks found
 
@@ -810,7 +819,7 @@ This page is generated. [README.md](README.md) says how.
 |--:|---|---|
 | [2272](2272-breaking-the-feed-undo-and-increments.md) | Breaking the feed, undo and increments | current |
 | [2330](2330-only-a-copy-gets-an-alterations-rows.md) | Only a copy gets an alteration's rows | current |
-| [2603](2603-the-feed-lost-the-writes-of-a-name-swap.md) | The feed has the writes to a table that takes another's name | current |
+| [2603](2603-the-feed-lost-the-writes-of-a-name-swap.md) | The feed has the writes to a table that takes another's name | superseded in part by [4100](4100-the-feed-sends-writes.md) |
 | [2604](2604-the-feed-truncated-an-unknown-schema.md) | The feed truncated a table in a schema called ??? | current |
 | [2606](2606-a-table-that-was-logged-for-a-while.md) | A late consumer missed a table that was logged only for a while | current |
 | [2607](2607-the-defaults-of-a-rewrite-were-not-sent.md) | The feed did not send the defaults that a rewrite gave | current |
@@ -819,14 +828,14 @@ This page is generated. [README.md](README.md) says how.
 | [2783](2783-order-updates-that-hand-on-a-value.md) | Order the updates that hand on a unique value | current |
 | [2784](2784-the-feed-waited-for-a-pause-in-ddl.md) | The feed waited for a pause in DDL | current |
 | [3000](3000-the-unique-keys-of-a-commits-time.md) | The feed did not know the unique keys of a commit's time | current |
-| [3001](3001-a-circle-stopped-the-feed.md) | A circle of unique values stopped the feed | current |
-| [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | current |
-| [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | current |
+| [3001](3001-a-circle-stopped-the-feed.md) | A circle of unique values stopped the feed | superseded in part by [4100](4100-the-feed-sends-writes.md) |
+| [3216](3216-the-feed-lacked-writes-before-a-truncate.md) | The feed lacked a transaction's writes before its TRUNCATE | superseded by [4100](4100-the-feed-sends-writes.md) |
+| [3340](3340-writes-between-an-alter-and-a-truncate.md) | The feed lacked writes between an ALTER TABLE and a TRUNCATE | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3341](3341-a-past-reader-saw-a-commit-before-its-record.md) | A reader of past definitions saw a commit before its record | current |
-| [3351](3351-the-feed-lost-a-value-before-a-drop-column.md) | The feed lost a value that was written before a DROP COLUMN | current |
+| [3351](3351-the-feed-lost-a-value-before-a-drop-column.md) | The feed lost a value that was written before a DROP COLUMN | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [3353](3353-a-past-reader-saw-moved-rows-twice.md) | A reader of past definitions saw moved rows twice | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
-| [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | current |
+| [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 
 ## Backups, restores and undo
 
@@ -1190,6 +1199,7 @@ This page is generated. [README.md](README.md) says how.
 | [2275](2275-keep-the-time-on-starved-nodes.md) | Keep the cluster's time on starved nodes | current |
 | [2278](2278-an-idle-node-outgrew-its-small-pages.md) | An idle node outgrew its small pages | current |
 | [2311](2311-a-wide-commit-waits-for-a-compaction.md) | A wide commit waits for a compaction | current |
+| [4202](4202-contain-a-panic-by-where-it-arises.md) | Contain a panic by where it arises | current |
 
 ### Bugs that independent checks found
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
@@ -75,7 +76,7 @@ func (s *Sender) start(ctx context.Context, c *Command) error {
 	w.sent.Store(uint64(After(reader.Position)))
 	send := func(ctx context.Context, out Stream) error {
 		w.out = out
-		return w.run(ctx, reader, &encoder{out: &w, binary: inBinary, keysOnly: len(publications) == 0, described: map[catalog.TableID]*description{}})
+		return w.run(ctx, reader, &encoder{commitTime: s.commitTime(ctx), out: &w, binary: inBinary, keysOnly: len(publications) == 0, described: map[catalog.TableID]*description{}})
 	}
 	return s.Conn.CopyBoth(ctx, send, func(message []byte) {
 		if len(message) == statusBytes && message[0] == 'r' {
@@ -96,7 +97,7 @@ type walStream struct {
 
 func (w *walStream) run(ctx context.Context, reader *feed.Reader, sink feed.Sink) error {
 	defer async.Spawn(func(ctx context.Context) {
-		for async.Sleep(ctx, pingInterval) && w.keepalive(true) == nil {
+		for async.Sleep(ctx, pingInterval) && contain.Run(func() error { return w.keepalive(true) }) == nil {
 		}
 	})()
 	for {
