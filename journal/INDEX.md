@@ -32,6 +32,7 @@ This page is generated. [README.md](README.md) says how.
 | [451](451-alter-table-builds-hidden-indexes.md) | ALTER TABLE validates and rewrites by building hidden indexes, and old nodes keep the columns that they do not know | Migrations and DDL in blocks |
 | [1730](1730-a-blocks-jobs-stay-hidden.md) | A block's jobs stay hidden until its commit | Migrations and DDL in blocks |
 | [1751](1751-ddl-makes-a-lock-due.md) | DDL makes a lock due, and the block's next statement on rows takes it | Migrations and DDL in blocks |
+| [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) | A block keeps writers out of what it drops, empties or renames | Migrations and DDL in blocks |
 | [3](003-interval-clock.md) | Take timestamps from a TrueTime-style interval clock | Time |
 | [70](070-keep-the-interval-clock.md) | Keep the interval clock: a timestamp oracle measured slower | Time |
 | [1710](1710-a-fixed-quorum-of-registers.md) | A fixed quorum of registers in place of witnesses | Time |
@@ -58,6 +59,7 @@ This page is generated. [README.md](README.md) says how.
 | [4350](4350-ddl-compares-what-a-text-means.md) | DDL compares what a stored text means before and after | Views, sequences and catalogs |
 | [2240](2240-run-functions-at-the-gateway.md) | Run functions at the gateway, as statements that interrupt their caller | Functions and triggers |
 | [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | Functions and triggers |
+| [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | Functions and triggers |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | Functions and triggers |
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | The change feed |
 | [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | The change feed |
@@ -249,6 +251,9 @@ This page is generated. [README.md](README.md) says how.
 | [1862](1862-a-second-look-at-foreign-keys.md) | A second look at foreign keys, and at DDL beside jobs | current |
 | [1883](1883-where-ddl-on-a-small-table-spends-its-time.md) | DDL on a small table has no one slow step | current. Nothing was changed |
 | [2764](2764-four-waits-that-stay.md) | Four known bugs of schema changes that stay | current. All are open. These are arguments, and no code was tried |
+| [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) | A block keeps writers out of what it drops, empties or renames | current |
+| [4151](4151-a-star-gets-the-whole-row-or-an-error.md) | A statement with a star gets the whole row, or an error | current |
+| [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
 
 ### Bugs that independent checks found
 
@@ -355,31 +360,31 @@ This page is generated. [README.md](README.md) says how.
 | [2832](2832-an-open-insert-missed-a-volatile-default.md) | An open insert missed a volatile default | current |
 | [2833](2833-a-backfill-missed-an-open-insert.md) | A backfill after SET DEFAULT missed an open insert | current |
 | [2834](2834-own-rows-vanished.md) | A block did not see its rows in a retyped table | current |
-| [3100](3100-a-blocks-truncate-locks-its-table.md) | A block's TRUNCATE emptied a later write | current |
-| [3101](3101-a-copy-in-the-client-missed-a-write.md) | A copy that the client held missed a write | current |
-| [3102](3102-a-copy-without-a-lock.md) | A copy without a lock lost writes | current |
+| [3100](3100-a-blocks-truncate-locks-its-table.md) | A block's TRUNCATE emptied a later write | superseded in part: [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) locks at every drop and rename too |
+| [3101](3101-a-copy-in-the-client-missed-a-write.md) | A copy that the client held missed a write | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
+| [3102](3102-a-copy-without-a-lock.md) | A copy without a lock lost writes | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
 | [3103](3103-an-open-insert-kept-a-replaced-default.md) | An open insert kept a replaced default | current |
 | [3104](3104-a-commit-under-an-old-name.md) | A commit under an old name followed a read under the new | current |
 | [3105](3105-stacked-views-made-again.md) | Stacked views that were made again failed their readers | current |
-| [3106](3106-a-write-between-a-copy-and-its-drop.md) | A write between a copy and its drop was lost | current |
+| [3106](3106-a-write-between-a-copy-and-its-drop.md) | A write between a copy and its drop was lost | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
 | [3107](3107-a-trigger-came-and-went.md) | An open write missed a trigger or a default that came and went | current |
 | [3108](3108-a-conversion-read-a-dropped-default.md) | An open insert was converted from a dropped default | current |
 | [3109](3109-an-open-insert-outlasted-a-move.md) | An open insert outlasted the move of a column | current |
 | [3110](3110-a-waiting-truncate-deadlocked.md) | A waiting TRUNCATE deadlocked with a migration | current |
-| [3111](3111-an-earlier-lock-hid-a-missed-write.md) | An earlier lock hid a missed write | current |
+| [3111](3111-an-earlier-lock-hid-a-missed-write.md) | An earlier lock hid a missed write | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
 | [3113](3113-a-converted-row-kept-a-replaced-default.md) | A converted row kept a replaced default | current |
-| [3114](3114-other-heirs-of-a-dropped-table.md) | A write was lost beside other heirs of a dropped table | current |
+| [3114](3114-other-heirs-of-a-dropped-table.md) | A write was lost beside other heirs of a dropped table | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
 | [3120](3120-a-copied-row-lost-a-new-column.md) | A copied row lost a new or wider column | current |
 | [3123](3123-a-cascade-into-a-blocks-own-rewrite.md) | A cascade into a block's own rewrite always failed | current |
 | [3124](3124-a-replaced-version-failed-a-block.md) | A replaced version of a row failed a block after a rewrite | current |
 | [3202](3202-a-message-of-ddl-counted-as-an-open-block.md) | Two DDL statements in one message counted as an open block | current |
-| [3300](3300-judge-a-copy-by-its-columns.md) | A copy from before any lock lost a write | current |
-| [3301](3301-a-begin-after-a-drop-and-a-create.md) | A BEGIN after a DROP and a CREATE kept no writer out | current |
-| [3302](3302-a-write-between-a-drop-and-a-create.md) | A write between a DROP and a CREATE is still dropped | current |
-| [3303](3303-a-client-moved-a-part-of-a-row.md) | A client moved a row without its new column | current |
-| [3304](3304-one-returned-column-failed-a-block.md) | One returned column failed a block | current |
-| [3305](3305-an-old-copy-was-not-checked.md) | An old copy was not checked after a fill | current |
-| [3306](3306-a-look-passed-for-a-copy.md) | A look at no rows passed for a copy | current |
+| [3300](3300-judge-a-copy-by-its-columns.md) | A copy from before any lock lost a write | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
+| [3301](3301-a-begin-after-a-drop-and-a-create.md) | A BEGIN after a DROP and a CREATE kept no writer out | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
+| [3302](3302-a-write-between-a-drop-and-a-create.md) | A write between a DROP and a CREATE is still dropped | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
+| [3303](3303-a-client-moved-a-part-of-a-row.md) | A client moved a row without its new column | superseded by [4151](4151-a-star-gets-the-whole-row-or-an-error.md) |
+| [3304](3304-one-returned-column-failed-a-block.md) | One returned column failed a block | superseded by [4151](4151-a-star-gets-the-whole-row-or-an-error.md) |
+| [3305](3305-an-old-copy-was-not-checked.md) | An old copy was not checked after a fill | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
+| [3306](3306-a-look-passed-for-a-copy.md) | A look at no rows passed for a copy | superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) |
 | [3364](3364-an-update-kept-a-replaced-default.md) | An open update committed a replaced default | current |
 | [3367](3367-holding-the-safe-point-for-an-old-insert.md) | Holding the safe point for an old insert costs too much | current |
 | [3369](3369-a-block-trusted-an-old-safe-point.md) | A block trusted its node's old safe point | current |
@@ -701,6 +706,8 @@ This page is generated. [README.md](README.md) says how.
 | [2270](2270-a-commit-that-missed-a-trigger-fails.md) | A commit that has missed a trigger fails | current |
 | [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
 | [4200](4200-work-in-the-order-of-postgresql.md) | A statement that can reach a routine works in PostgreSQL's order | current |
+| [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | current |
+| [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
 
 ### Bugs that independent checks found
@@ -751,12 +758,12 @@ This page is generated. [README.md](README.md) says how.
 | [3531](3531-others-missed-bad-input.md) | OTHERS missed plain bad input | current |
 | [3532](3532-a-condition-saw-its-own-action.md) | A trigger's condition saw its foreign key's action | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3534](3534-for-update-returned-a-rewritten-row.md) | FOR UPDATE returned a row that its own list had written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
-| [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | current |
-| [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | current |
+| [3535](3535-others-caught-a-missing-overload.md) | OTHERS caught a missing overload | superseded by [4300](4300-one-table-of-postgresqls-names.md) |
+| [3580](3580-an-extension-hid-a-users-function.md) | An extension's function hid a user's | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [3640](3640-others-missed-a-users-table.md) | OTHERS missed a user's missing table | current |
-| [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | current |
+| [3641](3641-others-caught-a-large-pattern-and-a-namesake.md) | OTHERS caught a large pattern, and a missing form with a namesake | superseded by [4300](4300-one-table-of-postgresqls-names.md) |
 | [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
-| [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | current |
+| [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 
 ## Sessions, the wire protocol and COPY
@@ -797,12 +804,12 @@ This page is generated. [README.md](README.md) says how.
 | [2602](2602-a-session-followed-its-databases-name.md) | A session ends if another database takes the name of its own | current |
 | [2609](2609-listening-again-lost-a-notification.md) | UNLISTEN and LISTEN in one block lost a notification | current |
 | [2781](2781-copy-long-arrays-in-pieces.md) | COPY takes long arrays in pieces | current |
-| [2789](2789-a-batched-copy-missed-a-rewrite.md) | A batched COPY missed a rewrite | current |
+| [2789](2789-a-batched-copy-missed-a-rewrite.md) | A batched COPY missed a rewrite | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
 | [3200](3200-a-cut-name-kept-its-whole.md) | A prepared statement kept all of a name that had been cut | current |
 | [3402](3402-a-batched-copy-met-a-new-column.md) | A batched COPY ended at a new column | current |
 | [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
 | [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
-| [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | current |
+| [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
 
 ## The change feed
 
@@ -935,7 +942,7 @@ This page is generated. [README.md](README.md) says how.
 | [3583](3583-an-import-failed-a-check-of-another-zone.md) | An import failed a check that was met in another zone | current |
 | [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
-| [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | current |
+| [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 
 ## Raft and its log
 

@@ -1,6 +1,7 @@
 package routines
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -12,7 +13,7 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
 	conn.Do(`CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
 		$$BEGIN EXECUTE 'SELECT ' || value INTO value; RETURN value; EXCEPTION WHEN OTHERS THEN RETURN sqlstate; END$$`)
-	conn.Do(`CREATE FUNCTION to_date(text) RETURNS int LANGUAGE sql RETURN 1; CREATE FUNCTION regexp_count(int) RETURNS int LANGUAGE sql RETURN 1`)
+	conn.Do(`CREATE TABLE own (); CREATE FUNCTION to_date(text) RETURNS int LANGUAGE sql RETURN 1; CREATE FUNCTION regexp_count(int) RETURNS int LANGUAGE sql RETURN 1`)
 	try := func(value string) string { return "SELECT try($$" + value + "$$)" }
 	for value, postgres := range map[string]string{
 		"chr(0)":                      "54000",
@@ -43,25 +44,44 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"date 'J'":                    "22007",
 		"date '1999.032'":             "1999-02-01",
 		"date 'Weds Sept 8 1999'":     "1999-09-08",
+
+		"lower(1)":                      "42883",
+		"hash_password('a')":            "42883",
+		"to_tsvector('klingon', 'a')":   "42704",
+		"'nowhere'::regtype":            "42704",
+		"nothing FROM pg_stat_activity": "42703",
 	} {
 		gives(t, conn, try(value), postgres)
 	}
 	for _, valid := range []string{`'{{"}"},{a\}}}'::text[]`, "'a' ~ '(?<!b)a'", "'a' ~ '***:a'", "convert_from('a', 'ISO_8859-5')"} {
 		conn.Fails(pgerr.FeatureNotSupported, try(valid))
 	}
+	for _, statement := range []string{
+		"GRANT SELECT ON own TO pg_monitor", "GRANT EXECUTE ON FUNCTION gcd(int, int) TO PUBLIC", "DELETE FROM pg_description",
+		"SET default_text_search_config = german", "PERFORM has_column_privilege('pg_stat_activity', 'backend_xid', 'select')",
+		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION unique_key_recheck()",
+	} {
+		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
+	}
+	conn.Do("DROP FUNCTION IF EXISTS gcd(int, int)")
+	const readsField = "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM pg_stat_activity; PERFORM r.%s; EXCEPTION WHEN OTHERS THEN NULL; END'"
+	conn.Fails(pgerr.FeatureNotSupported, fmt.Sprintf(readsField, "backend_xid"))
+	conn.Do(fmt.Sprintf(readsField, "nothing"))
 	for valid, code := range map[string]pgerr.Code{
-		"to_timestamp('2024', 'YYYY')": pgerr.UndefinedFunction,
-		"row_to_json(ROW(1), true)":    pgerr.UndefinedFunction,
-		"inet '10.0.0.1' + 1":          pgerr.UndefinedFunction,
-		"unnest('a'::tsvector)":        pgerr.UndefinedFunction,
-		"to_tsvector('german', 'a')":   pgerr.UndefinedObject,
-		"to_date('2024', 'YYYY')":      pgerr.UndefinedFunction,
-		"regexp_count('a', 'a', 1)":    pgerr.UndefinedFunction,
+		"to_timestamp('2024', 'YYYY')": pgerr.FeatureNotSupported,
+		"row_to_json(ROW(1), true)":    pgerr.FeatureNotSupported,
+		"inet '10.0.0.1' + 1":          pgerr.FeatureNotSupported,
+		"unnest('a'::tsvector)":        pgerr.FeatureNotSupported,
+		"to_tsvector('german', 'a')":   pgerr.FeatureNotSupported,
+		"to_date('2024', 'YYYY')":      pgerr.FeatureNotSupported,
+		"regexp_count('a', 'a', 1)":    pgerr.FeatureNotSupported,
 		`'a.' ~ '(a{1,63}\.){1,127}'`:  pgerr.InvalidRegularExpression,
 		"'a' ~ repeat('a', 33000)":     pgerr.InvalidRegularExpression,
-		"1 FROM pg_catalog.pg_config":  pgerr.UndefinedTable,
-		"1 FROM pg_hba_file_rules":     pgerr.UndefinedTable,
-		"1 FROM pg_stat_database":      pgerr.UndefinedTable,
+		"1 FROM pg_catalog.pg_config":  pgerr.FeatureNotSupported,
+		"'own'::regtype":               pgerr.FeatureNotSupported,
+		"to_regtype('own')":            pgerr.FeatureNotSupported,
+		"1 FROM pg_hba_file_rules":     pgerr.FeatureNotSupported,
+		"1 FROM pg_stat_database":      pgerr.FeatureNotSupported,
 	} {
 		conn.Fails(code, try(valid))
 	}

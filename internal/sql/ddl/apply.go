@@ -62,7 +62,11 @@ func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 			return "", err
 		}
 	}
+	checkExtensions := c.guardExtensions(tree)
 	command, err = c.dispatch(tree)
+	if err == nil {
+		err = checkExtensions()
+	}
 	if err == nil && c.Options.Path.Temporary != "" {
 		err = c.checkLifetimes()
 	}

@@ -192,7 +192,7 @@ func (c Cluster) locksView() *plan.Source {
 				rows = append(rows, advisoryLockRow(env, entry))
 			}
 			entries, _ := c.tableLocks(env)
-			for _, entry := range entries {
+			for _, entry := range withoutColumns(entries) {
 				rows = append(rows, c.tableLockRow(env, entry))
 			}
 			return rows, err

@@ -88,7 +88,8 @@ type definitions struct {
 	apart    []catalog.NamedSequence // see addTables
 	later    []func()                // see setApart
 	routineOrder
-	hasRivals bool
+	hasRivals         bool
+	impliesExtensions bool // see addExtensions
 }
 
 // listDefinitions takes each step for all databases before the next, so that every table comes before any rows.
@@ -104,6 +105,9 @@ func listDefinitions(schema *catalog.Schema, system *plan.System, counters histo
 		}
 	}
 	step(all, (*definitions).addScopes)
+	if listsExtensions(schema) {
+		step(all, (*definitions).addExtensions)
+	}
 	step(all, func(d *definitions) { d.apart = d.addTables(d.schema) })
 	step(all, func(d *definitions) {
 		d.addRoutinesAfter(ordinaryTables(d.schema)...)
@@ -148,6 +152,9 @@ func (d *definitions) add(kind string, name catalog.Name, format string, args ..
 	}
 	if d.hasRivals && (kind == "view" || kind == "routine" || kind == "trigger") {
 		format = "SET LOCAL search_path = pg_catalog; " + format // they qualify all but what is built in
+	}
+	if d.impliesExtensions {
+		format = "SET LOCAL ledgerline.implied_extensions = on; " + format
 	}
 	statement := catalog.Path{}.Entering(d.database.Name) + fmt.Sprintf(format, args...)
 	d.rows = append(d.rows, definition{kind: kind, name: listed, statement: statement})

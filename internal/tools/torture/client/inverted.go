@@ -5,6 +5,8 @@ package client
 // InvertedAudit is the coverage event of Inverted: an audit compared a search of such an index with a scan of the table.
 const InvertedAudit = "inverted-audit"
 
+var invertedExtensions = []string{"pg_trgm", "btree_gin"}
+
 // These read the end of a row's log, which every write moves on. So it adds some entries, keeps some, and removes others.
 const (
 	logDigits  = "string_to_array(right(log, 6), NULL)"
