@@ -1,7 +1,7 @@
 # A feed is a timestamp, and the change log only makes it cheap
 
 Status: superseded in part by [4100](4100-the-feed-sends-writes.md) and [4101](4101-positions-and-ids-in-the-feed-rise.md).
-Subject: Security and operations.
+Subject: The change feed.
 
 **The problem.** Whole transactions must leave the cluster in commit order, through failovers, splits and DDL, in PostgreSQL's protocol, which assumes one log.
 

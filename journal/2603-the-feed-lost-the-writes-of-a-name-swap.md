@@ -1,7 +1,7 @@
 # The feed has the writes to a table that takes another's name
 
 Status: superseded in part by [4100](4100-the-feed-sends-writes.md).
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check added a column to `n`, filled it, dropped `t` and renamed `n` to `t`, in one block. The feed had none of the column's values. After a swap of two names, it sent a row under the wrong one.
 

@@ -1,7 +1,7 @@
 # A batched COPY missed a rewrite
 
 Status: superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 **Found by** an independent check. After `USING price * 100` and a second rewrite between two batches, a `COPY` succeeded with rows in two units.
 

@@ -1,7 +1,7 @@
 # A circle of unique values stopped the feed
 
 Status: superseded in part by [4100](4100-the-feed-sends-writes.md).
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 **Found by** an independent check. If two rows swapped unique values, a publication without inserts or deletes failed with 55000. PostgreSQL goes on.
 

@@ -1,7 +1,7 @@
 # A block's TRUNCATE emptied a later write
 
 Status: superseded in part: [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) locks at every drop and rename too.
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check ran `BEGIN; TRUNCATE t`, had another client's insert confirmed, and committed. The row was gone. PostgreSQL makes the insert wait, and keeps it. [2805](2805-a-write-after-a-blocks-truncate-was-lost.md) had left that, since DDL alone took no lock.
 

@@ -1,7 +1,7 @@
 # A copy that the client held missed a write
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check had a block read a table, drop a column or rename, and then save what it had read. A write after the DDL was in neither place. At `REPEATABLE READ` the same followed `TRUNCATE` and `DROP TABLE`.
 

@@ -1,7 +1,7 @@
 # A write between a copy and its drop was lost
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 A reading of the last release's manual found a promise that the table locks had taken away. At `READ COMMITTED`, a block copied a table, another client wrote it, and the block dropped it. That release gave 40001. With locks the block committed and the write was gone, as in PostgreSQL.
 

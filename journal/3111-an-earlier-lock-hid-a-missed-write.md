@@ -1,7 +1,7 @@
 # An earlier lock hid a missed write
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check copied a table, had another client insert, and dropped the table's child and then the table. The row was lost, where the last release gave 40001. The first drop had locked the parent, and [3106](3106-a-write-between-a-copy-and-its-drop.md) checked only what the discarding statement itself had locked.
 

@@ -1,7 +1,7 @@
 # A write was lost beside other heirs of a dropped table
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check lost a write beside a block that dropped a table and made a view of its name, or dropped its schema and made both again. [3100](3100-a-blocks-truncate-locks-its-table.md) looked only for a table, in the schema with the old id. Both blocks now lock the old table, at the same cost.
 

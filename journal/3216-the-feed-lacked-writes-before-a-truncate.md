@@ -1,7 +1,7 @@
 # The feed lacked a transaction's writes before its TRUNCATE
 
 Status: superseded by [4100](4100-the-feed-sends-writes.md).
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check published everything but truncations, as for an archive. A block updated, deleted and inserted rows, and then truncated the table, dropped it or made it unlogged. Nothing arrived. PostgreSQL sends all three.
 

@@ -1,7 +1,7 @@
 # A copy from before any lock lost a write
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check ([3111](3111-an-earlier-lock-hid-a-missed-write.md)) a block copied a table, another client inserted, and the block dropped the table's child and then the table. The row was lost, where the last release gave 40001.
 

@@ -1,7 +1,7 @@
 # A BEGIN after a DROP and a CREATE kept no writer out
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check sent `DROP TABLE t; CREATE TABLE t (...); BEGIN` as one query. Another client's insert was confirmed, and went with the old table at the `COMMIT`.
 

@@ -1,7 +1,7 @@
 # A write between a DROP and a CREATE is still dropped
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 An independent check had a write confirmed between a block's `DROP TABLE` and its `CREATE TABLE` ([3100](3100-a-blocks-truncate-locks-its-table.md)). It comes before the block, and goes with the old table. So does a write to a column that the block drops and adds again.
 

@@ -1,7 +1,7 @@
 # A client moved a row without its new column
 
 Status: superseded by [4151](4151-a-star-gets-the-whole-row-or-an-error.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check `SELECT * ... FOR SHARE` waited while a column was added and written. It sent the newest version without that column, and the client deleted the row ([3120](3120-a-copied-row-lost-a-new-column.md)). `FOR NO KEY UPDATE`, `UPDATE ... RETURNING *` and an upsert did the same.
 

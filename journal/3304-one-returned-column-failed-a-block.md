@@ -1,7 +1,7 @@
 # One returned column failed a block
 
 Status: superseded by [4151](4151-a-star-gets-the-whole-row-or-an-error.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check of [3303](3303-a-client-moved-a-part-of-a-row.md), eight clients ran `UPDATE ... RETURNING n` on one row and then an `INSERT`. Beside five `ADD COLUMN` with a volatile default, 200 of 548 blocks got 40001. None had before.
 

@@ -1,7 +1,7 @@
 # An old copy was not checked after a fill
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** In an independent check of [3300](3300-judge-a-copy-by-its-columns.md) a block copied a table, and another client updated it. After 100 s the block added a column with a volatile default, dropped the table and committed. The update was lost.
 

@@ -1,7 +1,7 @@
 # A look at no rows passed for a copy
 
 Status: superseded by [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md).
-Subject: Bugs that independent checks found.
+Subject: Migrations and DDL in blocks (bug).
 
 **How it showed.** An independent check of [3300](3300-judge-a-copy-by-its-columns.md) found it both ways. Under the lock, `LIMIT 0` or `EXPLAIN` hid a stale copy. Before the lock, `LIMIT 0`, `WHERE 1 = 0` or a cleanup such as `DELETE ... WHERE v IS NULL` gave a migration a needless 40001.
 

@@ -1,7 +1,7 @@
 # The feed lacked writes between an ALTER TABLE and a TRUNCATE
 
 Status: superseded by [4100](4100-the-feed-sends-writes.md).
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check found what [3216](3216-the-feed-lacked-writes-before-a-truncate.md) had left. A block added a column, wrote the table, and truncated or dropped it. Nothing arrived.
 If the block had also written before the `ALTER TABLE`, all arrived, but without the new column.

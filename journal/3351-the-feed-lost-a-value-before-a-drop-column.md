@@ -1,7 +1,7 @@
 # The feed lost a value that was written before a DROP COLUMN
 
 Status: superseded by [4100](4100-the-feed-sends-writes.md).
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check inserted a row, dropped a column, inserted another and truncated the table, all in one block. The first row arrived without its value.
 That was a regression of [3340](3340-writes-between-an-alter-and-a-truncate.md), which read all rows with the definition at the last write. Without the `TRUNCATE` the value had always been lost, since the rows were read with the block's final definition.

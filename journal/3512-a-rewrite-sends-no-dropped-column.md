@@ -1,7 +1,7 @@
 # A rewrite sends no column that its block has dropped
 
 Status: superseded by [4100](4100-the-feed-sends-writes.md).
-Subject: Bugs that independent checks found.
+Subject: The change feed (bug).
 
 An independent check wrote a column, dropped it and rewrote the table in one block. The value never arrived. This is open, and we changed no code for it.
 

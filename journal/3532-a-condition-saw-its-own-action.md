@@ -1,7 +1,7 @@
 # A trigger's condition saw its foreign key's action
 
 Status: superseded by [4200](4200-work-in-the-order-of-postgresql.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** a reading of the code for [3328](3328-a-triggers-condition-saw-its-own-statement.md). Under a cascade, a `STABLE` function in `WHEN` counted fewer children for each row.
 

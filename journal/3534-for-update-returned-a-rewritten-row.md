@@ -1,7 +1,7 @@
 # FOR UPDATE returned a row that its own list had written
 
 Status: superseded by [4200](4200-work-in-the-order-of-postgresql.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check ([3404](3404-corners-that-are-left.md)). `SELECT bump(id) FROM t FOR UPDATE` returned the rows that `bump` updates.
 

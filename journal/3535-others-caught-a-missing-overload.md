@@ -1,7 +1,7 @@
 # OTHERS caught a missing overload
 
 Status: superseded by [4300](4300-one-table-of-postgresqls-names.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check. A trigger called `to_timestamp(text, format)` under `WHEN OTHERS`, and the insert was acknowledged without the trigger's row.
 

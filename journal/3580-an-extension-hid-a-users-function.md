@@ -1,7 +1,7 @@
 # An extension's function hid a user's
 
 Status: superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check made its own `similarity(text, text)`. Every call ran that of `pg_trgm`, even as `public.similarity`, and so did an imported view.
 

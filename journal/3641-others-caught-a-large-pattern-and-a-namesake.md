@@ -1,7 +1,7 @@
 # OTHERS caught a large pattern, and a missing form with a namesake
 
 Status: superseded by [4300](4300-one-table-of-postgresqls-names.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check of [3535](3535-others-caught-a-missing-overload.md). An insert was acknowledged without its trigger's row if the trigger used the usual pattern for host names. So it was with `to_date(text, text)`, once the user had a `to_date(text)`.
 

@@ -1,7 +1,7 @@
 # A loop skips a row that it has written
 
 Status: superseded by [4200](4200-work-in-the-order-of-postgresql.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 **Found by** an independent check of [3534](3534-for-update-returned-a-rewritten-row.md). A loop over three accounts `FOR UPDATE` paid a fee to the last, and then never visited it. It is **open**.
 

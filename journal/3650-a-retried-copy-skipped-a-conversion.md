@@ -1,7 +1,7 @@
 # A COPY that ran again skipped a conversion
 
 Status: superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion.
-Subject: Bugs that independent checks found.
+Subject: Sessions, the wire protocol and COPY (bug).
 
 **Found by** an independent check. After another's `ALTER price TYPE int USING price * 100`, a `COPY` that was under way succeeded and left 700, 7, 7. That broke A1. It took a rewrite that an open transaction cannot follow: with a new key, two in a row, or of an empty table in a block.
 

@@ -1,7 +1,7 @@
 # A later twin takes over stored calls
 
 Status: superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md).
-Subject: Bugs that independent checks found.
+Subject: Functions and triggers (bug).
 
 An independent check stored calls of the built-in `similarity`, and then made its own `similarity(text, text)`. The calls came to mean the new function after `ALTER COLUMN TYPE`, in a restored parameter's default, and in a dump that was loaded into Ledgerline.
 

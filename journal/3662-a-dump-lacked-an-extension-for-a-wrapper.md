@@ -1,7 +1,7 @@
 # A dump lacked an extension for a wrapper
 
 Status: superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md).
-Subject: Bugs that independent checks found.
+Subject: Backups, restores and undo (bug).
 
 An independent check found four routines whose dump had no `CREATE EXTENSION pg_trgm`. PostgreSQL loaded it, and each call failed with 42883.
 

@@ -1,7 +1,7 @@
 # The feed sends writes, and not just outcomes
 
 Status: current.
-Subject: Security and operations.
+Subject: The change feed.
 
 **The problem.** A commit stores each row's last version, under the table's last definition, and the feed sent those. So an `INSERT` and a `DELETE` of one row in a transaction sent nothing.
 That is the usual way to keep an outbox empty, and it lost every event, silently. We had met only rare forms of this, and mended each by itself:

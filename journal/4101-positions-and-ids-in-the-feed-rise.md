@@ -1,7 +1,7 @@
 # Positions and ids in the feed rise
 
 Status: current.
-Subject: Security and operations.
+Subject: The change feed.
 
 **The problem,** from a reading of the code. A transaction's nth change had the LSN of its commit minus n, and its id was the low 32 bits of its timestamp, which wrap every 4.3 s.
 A consumer that keeps the change with the highest of either kept the wrong one. With [transcripts](4100-the-feed-sends-writes.md), which have several changes to a row, that would have been common.

@@ -1,7 +1,7 @@
 # A block keeps writers out of what it drops, empties or renames
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Migrations and DDL in blocks.
 
 **The problem.** Two kinds of write were lost beside a migration, and a dozen entries, from [3100](3100-a-blocks-truncate-locks-its-table.md) to [3306](3306-a-look-passed-for-a-copy.md), had each closed one form.
 

@@ -1,7 +1,7 @@
 # A statement with a star gets the whole row, or an error
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Migrations and DDL in blocks.
 
 **The problem.** At `READ COMMITTED` a statement locks a row's newest version, which can have a column that was added and written after the statement began. `SELECT * ... FOR SHARE` and `UPDATE ... RETURNING *` sent that row without the column.
 [3303](3303-a-client-moved-a-part-of-a-row.md) and [3304](3304-one-returned-column-failed-a-block.md) let the block go on, remembered the row's key, and failed the block if it deleted the row. A client that deleted it in its next transaction still lost the value.

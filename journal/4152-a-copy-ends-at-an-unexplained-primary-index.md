@@ -1,7 +1,7 @@
 # A COPY ends at a new primary index that nothing explains
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Migrations and DDL in blocks.
 
 **The problem.** A `COPY` that is under way must not store rows in the old unit after another's `USING price * 100`. To let it outlast a `TRUNCATE`, [3650](3650-a-retried-copy-skipped-a-conversion.md) counted a table's conversions, and had five cases for first and later batches. Old nodes dropped the count, so a conversion was missed during an upgrade and just after it.
 

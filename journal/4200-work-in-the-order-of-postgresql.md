@@ -1,7 +1,7 @@
 # A statement that can reach a routine works in PostgreSQL's order
 
 Status: current.
-Subject: Transactions, isolation and locks.
+Subject: Functions and triggers.
 
 **The problem.** A routine can tell when it is called, since it writes and sees the latest writes. Five known bugs had that one cause ([3532](3532-a-condition-saw-its-own-action.md), [3534](3534-for-update-returned-a-rewritten-row.md), [3642](3642-a-loop-skips-a-row-that-it-has-written.md)). The worst was a loop over locked accounts that skipped one which it had paid into. Each earlier fix imitated one effect of PostgreSQL's order, and the next check found another.
 

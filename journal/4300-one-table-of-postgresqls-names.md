@@ -1,7 +1,7 @@
 # One table of PostgreSQL's names
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Functions and triggers.
 
 **The problem.** `WHEN OTHERS` must not catch what PostgreSQL would have done, or a routine skips a write and the client is told that all went well. Five rounds of fixes ([3400](3400-others-caught-our-limits.md), [3531](3531-others-missed-bad-input.md), [3535](3535-others-caught-a-missing-overload.md), [3641](3641-others-caught-a-large-pattern-and-a-namesake.md)) left four regular expressions that guessed at names, and a handler that read messages. By an independent count they hid 272 of 359 settings, 156 functions, 15 operators, 16 types and 5 columns. They also erred the other way: `OTHERS` missed `lower(1)` and a mistyped `hash_password`.
 

@@ -1,7 +1,7 @@
 # A database has the extensions that were made in it
 
 Status: current.
-Subject: SQL, values and keys.
+Subject: Functions and triggers.
 
 **The problem.** The functions of five extensions were in every database, and `CREATE EXTENSION` did nothing. Three open bugs had that cause. `similarity('a', 'b')` called `pg_trgm`'s function and not the user's `similarity(varchar, varchar)` ([3580](3580-an-extension-hid-a-users-function.md)). A twin that was made later took over stored calls ([3661](3661-a-later-twin-takes-over-stored-calls.md)). And `pg_extension` guessed from texts what a dump would need ([3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md)). Each earlier fix had added a case to the resolution of calls.
 
