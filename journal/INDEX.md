@@ -115,6 +115,7 @@ This page is generated. [README.md](README.md) says how.
 | [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | current |
 | [245](245-split-the-shards-leader-and-machine.md) | Give the lock table, the write intents, the row cache and index ingest their own APIs | current |
 | [246](246-a-newcomer-reads-the-tour.md) | Have a newcomer explain the design back, and rename what they had to guess | current |
+| [4450](4450-a-manual-of-rules.md) | The manual gives rules, and the journal keeps the rare cases | current |
 
 ## Index changes: schema leases, jobs and uniqueness
 
@@ -596,6 +597,7 @@ This page is generated. [README.md](README.md) says how.
 | [2042](2042-a-pattern-carries-its-collation.md) | A pattern carries its collation | current |
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
+| [4451](4451-rare-differences-from-postgresql.md) | Rare differences from PostgreSQL, and other cases that the manual leaves out | current |
 
 ### Bugs that independent checks found
 
