@@ -1,4 +1,4 @@
-# The manual gives rules, and the journal keeps the rare cases
+# The manual gives rules, and one page keeps the rare cases
 
 Status: current.
 Subject: Goal and foundations.
@@ -10,7 +10,7 @@ Subject: Goal and foundations.
 |---|---|
 | Pack the sentences further | That is what caused the problem. |
 | Delete the rare cases | The promise S1 says that what is not listed is as in PostgreSQL, so each deletion would make it false. |
-| **Keep the rule in the manual, and list the rare cases in one entry** | About 175 KB, and 17 KB in [4451](4451-rare-differences-from-postgresql.md). So over a third of the saving is a move, and not a cut. |
+| **Keep the rule in the manual, and list the rare cases on one page** | About 173 KB, and 17 KB in [RARE-CASES.md](../docs/RARE-CASES.md). We first put that list in the journal, which made the manual look shorter. But it has to stay current, so it belongs to the manual and counts. |
 
 A case stays in the manual if it changes how an ordinary application or operator must act. A known bug keeps its symptom, its way round and its test, and its own entry has the conditions.
 The changelog keeps every step, and only those fixes after which a user must check data. Its lists of features are the manual's job.

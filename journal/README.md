@@ -3,7 +3,7 @@
 The journal has one entry for each design decision, important bug or measurement. An entry says what the problem was,
 which options were tried and with what numbers, why one was chosen, what failed, and which guesses were wrong.
 It describes the code as it was when the entry was written. [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes the
-system as it is now, and defines its terms. One entry is kept up to date: [4451](4451-rare-differences-from-postgresql.md), the rare cases that the manual leaves out.
+system as it is now, and defines its terms.
 
 The line under an entry's title gives its status. A *current* decision still holds. A *superseded* one has been replaced
 by a later entry. A *removed* mechanism is no longer in the code, and its entry is kept for its measurements.
