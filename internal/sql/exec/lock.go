@@ -126,7 +126,7 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 	}
 	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary}}
 	s.request.Lock = &table.Locking{Mode: target.Mode, Wait: target.Wait, SkipsWritten: true, OnlyLocks: !l.writes}
-	s.request.Lock.ReadsAll = readsAll(target.Table, func(column int) bool { return target.Slots[column] >= 0 })
+	s.request.Lock.ReadsAll = !l.x.onlyWrites(l.node) && readsAll(target.Table, func(column int) bool { return target.Slots[column] >= 0 })
 	waiting := map[string][]*lockedRow{}
 	for i := range l.batch {
 		row := &l.batch[i]
@@ -161,13 +161,18 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 	return err
 }
 
-// onlyWrites reports whether a scan is that of an UPDATE or a DELETE without RETURNING.
-func (x *Execution) onlyWrites(scan *plan.Scan) bool {
+// onlyWrites reports whether a scan or a lock is that of an UPDATE or a DELETE without RETURNING.
+func (x *Execution) onlyWrites(locking plan.Node) bool {
 	if x.plan == nil || x.returns {
 		return false
 	}
-	modify, ok := x.plan.Root.(*plan.Modify)
-	return ok && modify.Scan == scan
+	switch root := x.plan.Root.(type) {
+	case *plan.Modify:
+		return locking == plan.Node(root.Scan)
+	case *plan.ModifyJoined:
+		return locking == plan.Node(root.Input)
+	}
+	return false
 }
 
 func readsAll(t *catalog.Table, reads func(column int) bool) bool {
