@@ -22,7 +22,8 @@ It is now taken with `check_function_bodies` off, as an older text's rows are. T
 
 | What was tried | Compared with |
 |---|---|
-| Random histories of some 80 kinds of DDL, grant and `setval` in two databases, restored at each step by timestamp or by time | The `pg_dump`, rows and roles of that moment, and 300 more draws from each sequence |
+| Random histories of some 80 kinds of DDL, grant and `setval` in two databases, one of them across crashes, restored at each step by timestamp or by time | The `pg_dump`, rows and roles of that moment, and 300 more draws from each sequence. Moments after a change that ends an increment were refused |
+| Three nodes that were upgraded, taken back and upgraded again under transfers and DDL, with a chain through it all | Each acknowledged write on each node, in an undo of ten moments and a restore of four |
 | Undo at 35 moments, and a restore of 12, around and within kills, pauses and stops of one to three nodes, after a rolling upgrade | The count of acknowledged rows. All were exact, but for three moments before a skip under format 6, which were refused |
 | Chains of both formats with a sequence that was reversed, wrapped, restarted, replaced or swapped after the moment; a crash and a gap far beyond the retention | The sequence's next values, and the index, view and grant of the moment |
 | 48 blocks that copy and then drop, empty or rename in a mixed cluster, with the block on one release and the writer on the other | The write survives, or one side gets an error |
@@ -34,6 +35,7 @@ Sequences differ from PostgreSQL's in ways that give no wrong row. A default nee
 **A wrong guess.** A restore of an older increment now takes its definitions from the run after the moment, so we expected a sequence that was reversed in between to repeat its values. But such an `ALTER` ended the increment in format 6 too.
 
 **Left to the changelog's steps.** A view or a function of format 6 with a date that PostgreSQL refuses fails after the upgrade, and a restore lists it. Checks, defaults and indexes hold values, and are unharmed.
+A restore spells out an older trigger's `ROW(NEW.*)`, which then no longer follows its table.
 A user's own `gen_random_uuid()` in `public` is a twin, so its database loses `pgcrypto` for queries and for bodies that are strings.
 
 ## The deleted code, and the changed tests
