@@ -56,6 +56,7 @@ func TestAPanicAtAnyStepOfAJobRollsItBack(t *testing.T) {
 		{"change.pinned", index},
 		{"backfill.scan", index},
 		{"backfill.load", index},
+		{"catchup.read", index},
 		{"change.up.write-only", index},
 		{"change.publishing", index},
 		{"change.filling", "ALTER TABLE t ADD r float8 DEFAULT random()"},

@@ -24,6 +24,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
@@ -123,7 +124,9 @@ func (s *Service) Run(ctx context.Context, pass Pass, waiting func([]base.ShardI
 		slices.Sort(nodes)
 		done := map[base.ShardID]bool{}
 		for _, answer := range passMethod.CallAll(ctx, s.Transport, slices.Compact(nodes), &passRequest{Pass: pass.trimmed(), Shards: left}) {
-			if answer.Err != nil {
+			if cause := contain.Panic(answer.Err); cause != nil {
+				return cause
+			} else if answer.Err != nil {
 				continue
 			} else if answer.Reply.Failure != nil {
 				return answer.Reply.Failure

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 )
 
 // A node whose disk hangs still answers, so the transport never ends a call to it, and nothing can interrupt
@@ -38,9 +39,10 @@ func UnlessSidelined[T any](ctx context.Context, h *Host, work func(context.Cont
 	var result *T
 	ended := make(chan error, 1)
 	go func() {
-		var err error
-		result, err = work(ctx)
-		ended <- err
+		ended <- contain.Run(func() (err error) {
+			result, err = work(ctx)
+			return err
+		})
 	}()
 	for {
 		select {
