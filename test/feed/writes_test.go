@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -128,10 +129,14 @@ type subscriber struct {
 	copies    map[uint32]map[string]string // by table and id: its id, u and v
 	isCopy    bool                         // it has all operations, so each change must fit the copy
 	lastAt    map[string]pglogrepl.LSN     // by the row's id
+	// missed has, by table, the rows that a real subscriber keeps beside the copy. In a table without a key it looks for the
+	// whole old row, so a write that follows a rewrite does not find its row.
+	missed map[uint32][]string
 }
 
 func newSubscriber(c *consumer, isCopy bool) *subscriber {
-	s := &subscriber{c, map[uint32]*pglogrepl.RelationMessage{}, map[string][]string{}, map[uint32]map[string]string{}, isCopy, map[string]pglogrepl.LSN{}}
+	s := &subscriber{c, map[uint32]*pglogrepl.RelationMessage{}, map[string][]string{}, map[uint32]map[string]string{}, isCopy, map[string]pglogrepl.LSN{},
+		map[uint32][]string{}}
 	c.watch = s.take
 	return s
 }
@@ -149,6 +154,7 @@ func (s *subscriber) take(at pglogrepl.LSN, message pglogrepl.Message) {
 	case *pglogrepl.TruncateMessage:
 		for _, id := range m.RelationIDs {
 			delete(s.copies, id)
+			delete(s.missed, id)
 		}
 	}
 }
@@ -171,6 +177,16 @@ func (s *subscriber) change(at pglogrepl.LSN, table uint32, before, after string
 		s.copies[table] = map[string]string{}
 	}
 	rows := s.copies[table]
+	if before != "" && isKeyless(id) {
+		sought := strings.Join(strings.Split(before, "|")[:3], "|")
+		if i := slices.Index(s.missed[table], sought); i >= 0 && after == "" {
+			s.missed[table] = slices.Delete(s.missed[table], i, i+1)
+			return
+		}
+		if held, has := rows[id]; has && held != sought {
+			s.missed[table] = append(s.missed[table], held)
+		}
+	}
 	if _, has := rows[id]; has != (before != "") {
 		s.t.Errorf("%s: the last change does not fit the copy: %q", s.name, s.histories[id])
 	}
@@ -186,6 +202,9 @@ func (s *subscriber) change(at pglogrepl.LSN, table uint32, before, after string
 	}
 	rows[id] = strings.Join(values[:3], "|")
 }
+
+// isKeyless reports whether the row with an id is in the generator's table without a key.
+func isKeyless(id string) bool { return must(strconv.Atoi(id))%len(generator{}.tables) == 1 }
 
 // TestEachRowHasPostgresMessages runs random blocks of writes, savepoints and DDL here and in PostgreSQL. Without truncations a
 // publication gets no refill, so each row must have the same messages in both. With them, a copy must stay equal to the tables.
@@ -248,7 +267,7 @@ func TestEachRowHasPostgresMessages(t *testing.T) {
 		for _, parts := range [][]*subscriber{{whole}, {low, high}} {
 			var got []string
 			for _, s := range parts {
-				got = slices.AppendSeq(got, maps.Values(s.copies[id]))
+				got = slices.AppendSeq(append(got, s.missed[id]...), maps.Values(s.copies[id]))
 			}
 			slices.Sort(got)
 			if !slices.Equal(got, want) {
