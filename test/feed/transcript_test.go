@@ -54,6 +54,32 @@ func TestAHiddenWriteArrives(t *testing.T) {
 	}
 }
 
+// A subscriber has not seen a block's rewrite, so a later write of the block may not find its row there.
+func TestDeletionsThatStandForATruncationNameTheSubscribersRows(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	c := subscribe(t, conn, "p", "FOR ALL TABLES")
+	c.start(n)
+	const shift = "ALTER TABLE t ALTER v TYPE int USING v + 100; "
+	for _, test := range []struct{ key, block, want string }{
+		{"", shift + "DELETE FROM t WHERE id = 1", "delete t 1|102|1, delete t 1|2|1, delete t 2|1|2, insert t 2|101|2"},
+		{"", "DELETE FROM t; INSERT INTO t VALUES (3, 3, 3); " + shift + "DELETE FROM t",
+			"delete t 1|2|1, delete t 2|1|2, insert t 3|3|3, delete t 3|103|3, delete t 3|3|3"},
+		{"", "ALTER TABLE t ALTER v TYPE text; DELETE FROM t WHERE id = 1", "delete t 1|2|1, delete t 2|1|2, insert t 2|1|2"},
+		{"PRIMARY KEY", shift + "DELETE FROM t WHERE id = 1", "delete t 1|NULL|NULL, delete t 2|NULL|NULL, insert t 2|101|2"},
+		{"PRIMARY KEY", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (v); DELETE FROM t WHERE id = 1",
+			"delete t NULL|2|NULL, delete t 1|NULL|NULL, delete t 2|NULL|NULL, insert t 2|1|2"},
+	} {
+		t.Log(test.block)
+		conn.Do("CREATE TABLE t (id int " + test.key + ", v int, u int UNIQUE); CREATE TABLE child (u int REFERENCES t (u))")
+		conn.Do("INSERT INTO t VALUES (1, 2, 1), (2, 1, 2)")
+		c.catchUp(conn, func([]change) {})
+		conn.Do("BEGIN; " + test.block + "; COMMIT")
+		c.expect(conn, test.want)
+		conn.Do("DROP TABLE t, child")
+	}
+}
+
 func TestAHiddenWriteFollowsAnothersAlteration(t *testing.T) {
 	t.Parallel()
 	n, conn := startOne(t)

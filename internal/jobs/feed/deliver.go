@@ -84,15 +84,15 @@ func (d *delivery) isSkipped() bool { return d.transaction.At <= d.start }
 
 // take is given the open step's changes in order.
 func (d *delivery) take(in phase, c *shard.Change) error {
-	isStored := d.step.number == 0 && in < emptying || d.step.number != 0 && in == emptying
 	switch {
-	case isStored && d.isListed(c):
+	case d.step.number == 0 && in < emptying && d.isListed(c):
+	case d.step.number != 0 && in == emptying && d.isReplaced(c):
 	case in == listing:
 		d.list(c)
 	case in == retracting:
 		return d.retract(d.tables[c.Index].ID)
 	case in == forgetting:
-		clear(d.written[d.tables[c.Index].ID].live)
+		d.forget(d.tables[c.Index].ID)
 	case in == handingOn:
 		return d.handOn(c)
 	case in != announcing:

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
@@ -164,49 +162,11 @@ func (p *period) addWrite(record *shard.Change) error {
 	in := step{record.Time, key.Transcript, w.Step}
 	listed := shard.Change{Index: w.Index, Key: w.Key}
 	if p.replaced[t.ID] {
-		listed.Exists, listed.After = w.Exists, w.After
+		listed.Existed, listed.Exists, listed.Before, listed.After = w.Existed, w.Exists, w.Before, w.After
 	}
 	if err := p.add(in, listing, key.Number, &listed); err != nil {
 		return err
 	}
 	c := shard.Change{Index: w.Index, Existed: w.Existed, Exists: w.Exists, Key: w.Key, Before: w.Before, After: w.After}
 	return p.addChange(in, key.Number, &c)
-}
-
-// writtenRows is the rows of one table that the transcripts of the open transaction have had so far.
-type writtenRows struct {
-	keys map[string]bool
-	// live has, by key, the last versions of those that a Replacement may have to delete.
-	live map[string]shard.Change
-}
-
-// list notes a write of a transcript, whether or not the publication has its operation.
-func (d *delivery) list(c *shard.Change) {
-	id := d.tables[c.Index].ID
-	if d.written[id].keys == nil {
-		d.written[id] = writtenRows{map[string]bool{}, map[string]shard.Change{}}
-	}
-	rows, key := d.written[id], string(c.Key)
-	rows.keys[key] = true
-	if c.Exists {
-		rows.live[key] = shard.Change{Index: c.Index, Existed: true, Before: slices.Clone(c.After)}
-	} else {
-		delete(rows.live, key)
-	}
-}
-
-// isListed reports whether a transcript has told what became of a stored row.
-func (d *delivery) isListed(c *shard.Change) bool {
-	return len(d.written) > 0 && d.written[d.tables[c.Index].ID].keys[string(c.Key)]
-}
-
-// retract deletes the rows that a transcript has written to a table, where deletions stand for a truncation.
-func (d *delivery) retract(table catalog.TableID) error {
-	live := d.written[table].live
-	for _, key := range slices.Sorted(maps.Keys(live)) {
-		if err := d.send(retracting, new(live[key])); err != nil {
-			return err
-		}
-	}
-	return nil
 }
