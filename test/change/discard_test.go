@@ -103,6 +103,14 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		{archive, "ALTER TABLE t ADD w int; UPDATE t SET w = 0; ALTER TABLE t DROP v", retry},
 		{archive, "ALTER TABLE t ADD w float DEFAULT random(); ALTER TABLE t DROP v", retry},
 		{archive, "LOCK t; " + recopy + "; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; DELETE FROM t RETURNING id; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; TABLE t; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; INSERT INTO log SELECT count(*) FROM t; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; " + recopy + " WHERE id = 1; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; SAVEPOINT s; " + recopy + "; ROLLBACK TO s; DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; TABLE t LIMIT 0; INSERT INTO log VALUES (1); DROP TABLE t CASCADE", retry},
+		{archive, "LOCK t; EXPLAIN TABLE t; INSERT INTO log VALUES (1); DROP TABLE t CASCADE", retry},
+		{"TABLE t", "DROP TABLE child; INSERT INTO log VALUES (1); DROP TABLE t", retry},
 		{archive, "LOCK t; " + archive + " WHERE NOT EXISTS (SELECT FROM log l WHERE l.id = t.id); TRUNCATE t CASCADE", retry},
 		{archive, "LOCK t; SELECT sum(v) FROM t; INSERT INTO log VALUES (0); TRUNCATE t CASCADE", retry},
 		{"INSERT INTO log SELECT count(*) FROM t", "LOCK t; TRUNCATE t CASCADE", retry},
@@ -141,6 +149,7 @@ func TestAWriteComesAfterABlockThatWouldDiscardIt(t *testing.T) {
 		copyAndDiscard(serializable+archive, insert, rest, retry)
 	}
 	copyAndDiscard("BEGIN; UPDATE t SET v = 2", "TABLE t", "ALTER TABLE t DROP v, ALTER id TYPE bigint USING id + 0", "")
+	copyAndDiscard(serializable+archive, insert, "LOCK t; DROP TABLE t CASCADE", retry)
 	for _, step := range []string{"CREATE INDEX ON t (v, id)", "ALTER TABLE t ADD w int", "LOCK t", "TRUNCATE t"} {
 		run("BEGIN; TABLE t", func(f *fixture, other *testcluster.Conn) { // a TRUNCATE that waits for the block is not in its way
 			truncated := f.startWaiting(other, "BEGIN; TRUNCATE t; COMMIT")
