@@ -14,6 +14,8 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	conn.Do(`CREATE FUNCTION try(value text) RETURNS text LANGUAGE plpgsql AS
 		$$BEGIN EXECUTE 'SELECT ' || value INTO value; RETURN value; EXCEPTION WHEN OTHERS THEN RETURN sqlstate; END$$`)
 	conn.Do(`CREATE TABLE own (); CREATE FUNCTION to_date(text) RETURNS int LANGUAGE sql RETURN 1; CREATE FUNCTION regexp_count(int) RETURNS int LANGUAGE sql RETURN 1`)
+	conn.Do(`CREATE EXTENSION pgcrypto; CREATE TYPE mood AS ENUM ('fine'); CREATE TABLE item (id int, bits varbit);
+		CREATE FUNCTION total(item) RETURNS int LANGUAGE sql RETURN 1`)
 	try := func(value string) string { return "SELECT try($$" + value + "$$)" }
 	for value, postgres := range map[string]string{
 		"chr(0)":                      "54000",
@@ -50,6 +52,17 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"to_tsvector('klingon', 'a')":   "42704",
 		"'nowhere'::regtype":            "42704",
 		"nothing FROM pg_stat_activity": "42703",
+		"NULL::_nowhere":                "42704",
+		"public.gcd(1, 2)":              "42883",
+		"public.uuid_generate_v1()":     "42883",
+		"item.lower FROM item":          "42703",
+		"item.to_date FROM item":        "42703",
+
+		"count(*) FROM item FOR UPDATE":                "0A000",
+		"1 UNION SELECT 2 FOR UPDATE":                  "0A000",
+		"1 AS a UNION SELECT 2 ORDER BY a + 1":         "0A000",
+		"count(DISTINCT id) OVER () FROM item":         "0A000",
+		"rank() FILTER (WHERE true) OVER () FROM item": "0A000",
 	} {
 		gives(t, conn, try(value), postgres)
 	}
@@ -60,10 +73,14 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"GRANT SELECT ON own TO pg_monitor", "GRANT EXECUTE ON FUNCTION gcd(int, int) TO PUBLIC", "DELETE FROM pg_description",
 		"SET default_text_search_config = german", "PERFORM has_column_privilege('pg_stat_activity', 'backend_xid', 'select')",
 		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION unique_key_recheck()",
+		"CREATE INDEX ON item (id oid_ops)", "CREATE INDEX ON item (bits bit_ops)", "CREATE TABLE moods (m _mood)",
+		"SET lc_time = 'C.utf8'", "GRANT USAGE ON SCHEMA information_schema TO PUBLIC",
 	} {
 		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
 	}
 	conn.Do("DROP FUNCTION IF EXISTS gcd(int, int)")
+	conn.Do("SET lc_monetary = 'C'; COMMENT ON EXTENSION plpgsql IS NULL")
+	conn.Fails(pgerr.DatatypeMismatch, "CREATE INDEX ON item (id int8_ops)")
 	const readsField = "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM pg_stat_activity; PERFORM r.%s; EXCEPTION WHEN OTHERS THEN NULL; END'"
 	conn.Fails(pgerr.FeatureNotSupported, fmt.Sprintf(readsField, "backend_xid"))
 	conn.Do(fmt.Sprintf(readsField, "nothing"))
@@ -82,6 +99,13 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"to_regtype('own')":            pgerr.FeatureNotSupported,
 		"1 FROM pg_hba_file_rules":     pgerr.FeatureNotSupported,
 		"1 FROM pg_stat_database":      pgerr.FeatureNotSupported,
+		"NULL::_item":                  pgerr.FeatureNotSupported,
+		"'_item'::regtype":             pgerr.FeatureNotSupported,
+		"public.gen_random_uuid()":     pgerr.FeatureNotSupported,
+		"public.armor('a')":            pgerr.FeatureNotSupported,
+		"item.total FROM item":         pgerr.UndefinedColumn,
+		"(ROW(1)).to_jsonb":            pgerr.UndefinedColumn,
+		"item.to_jsonb FROM item":      pgerr.UndefinedColumn,
 	} {
 		conn.Fails(code, try(valid))
 	}

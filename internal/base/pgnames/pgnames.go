@@ -26,7 +26,7 @@ const (
 	Function      Kind = "function" // the parameters' types, with "..." after a variadic one, and "?" if there is a default
 	Operator      Kind = "operator" // the operands' types
 	Type          Kind = "type"
-	Cast          Kind = "cast"     // named for its source: the target, and pg_cast.castcontext
+	Cast          Kind = "cast"     // named for its source: the target, and pg_cast's castcontext and castmethod
 	Relation      Kind = "relation" // the columns
 	SystemColumn  Kind = "system-column"
 	OperatorClass Kind = "operator-class" // the access method

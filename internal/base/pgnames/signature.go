@@ -14,6 +14,11 @@ const (
 // HasCast reports whether pg_cast converts one type to another, in any context.
 func HasCast(from, to string) bool { return castContext(from, to) != "" }
 
+// PassesFor reports whether PostgreSQL takes a value of one type for one of another, with no conversion.
+func PassesFor(from, to string) bool {
+	return slices.ContainsFunc(Cast.Named(from), func(cast Entry) bool { return slices.Equal(cast.Words, []string{to, "i", "b"}) })
+}
+
 // castContext returns pg_cast.castcontext, or "". Arrays convert as their elements do.
 func castContext(from, to string) string {
 	if isArray(from) && strings.HasSuffix(to, "[]") {

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/pgnames"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -15,13 +18,16 @@ import (
 // unresolved returns the error for a call of a built-in function or an operator that fits no overload, or several.
 func (b *Binder) unresolved(name string, args []datum.Type, ambiguous bool) error {
 	kind, spelled := pgnames.Function, make([]string, len(args))
-	if expr.IsOperator(name) {
+	bare, inPublic := strings.CutPrefix(name, catalog.PublicName+".") // which has the extensions' names, and no others
+	if expr.IsOperator(bare) {
 		kind = pgnames.Operator
 	}
 	for i, t := range args {
 		spelled[i] = t.CatalogName()
 	}
-	fitting := slices.DeleteFunc(slices.Clone(kind.Named(name)), func(e pgnames.Entry) bool { return !e.Accepts(spelled) })
+	fitting := slices.DeleteFunc(slices.Clone(kind.Named(bare)), func(e pgnames.Entry) bool {
+		return inPublic && e.Extension == "" || !e.Accepts(spelled)
+	})
 	if i := slices.IndexFunc(fitting, func(e pgnames.Entry) bool { return !b.Lacks(e.Extension) }); i < 0 && len(fitting) > 0 && !ambiguous {
 		return InExtension(undefinedCall(name, args, false), fitting[0].Extension)
 	}
@@ -59,6 +65,16 @@ func signature(name string, args []datum.Type) string {
 	return name + "(" + strings.Join(names, ", ") + ")"
 }
 
+// namesUsersArray reports whether n is PostgreSQL's name for the array of an enum or a row type, such as _orders.
+func (b *Binder) namesUsersArray(n *pg.TypeName) bool {
+	name, isArray := RelationName(n.Names), false
+	if name.Relname, isArray = strings.CutPrefix(name.Relname, "_"); !isArray || b.Routines.Object == nil {
+		return false
+	}
+	t := b.Routines.Object(name)
+	return t != nil && len(t.Columns) > 0 || b.Enums != nil && b.Enums(name) != nil
+}
+
 func missingCast(from, to datum.Type) error {
 	if pgnames.HasCast(from.CatalogName(), to.CatalogName()) && expr.CoercionOf(from, to) > expr.Explicit {
 		return pgerr.Unsupported("a cast from %s to %s", from.Base(), to.Base())
@@ -88,6 +104,20 @@ func (b *Binder) MissingColumn(name string, undefined *pgerr.Error) *pgerr.Error
 		}
 	}
 	return pgnames.SystemColumn.Missing(name, undefined)
+}
+
+// orRowFunction is given the error for row.name, where the row has no such column. PostgreSQL would call name(row), if it can.
+// The code stays, since a variable of a routine may yet have the name.
+func (b *Binder) orRowFunction(name string, undefined *pgerr.Error) *pgerr.Error {
+	takesRow := func(t *catalog.Table) bool {
+		inputs := t.Routine.Inputs()
+		return len(inputs) > 0 && inputs[0].Type.Scalar == nil
+	}
+	if b.Routines.Find != nil && slices.ContainsFunc(b.Routines.Find(&pg.RangeVar{Relname: name}), takesRow) ||
+		slices.ContainsFunc(pgnames.Function.Named(name), func(e pgnames.Entry) bool { return e.Accepts([]string{catalog.RecordType}) }) {
+		return undefined.WithHint("To call a function with a row, write %s(row).", name).AsOurLimit()
+	}
+	return undefined
 }
 
 // missingField is MissingColumn for a record, which another statement may have filled. A record does not know

@@ -46,7 +46,7 @@ func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	}
 	position := slices.IndexFunc(fields, func(field Column) bool { return field.Name == name })
 	if position < 0 {
-		return nil, pgerr.New(pgerr.UndefinedColumn, "could not identify column %q in record data type", name)
+		return nil, b.orRowFunction(name, pgerr.New(pgerr.UndefinedColumn, "could not identify column %q in record data type", name))
 	}
 	b.Meaning.addFields(fields[position])
 	e, err := b.overRecord(record, "field_"+name, func(fields []Column) (*expr.Expr, error) { return fields[position].Expr(), nil })

@@ -157,7 +157,8 @@ func (s clauseBinder) column(ref *pg.ColumnRef) (*expr.Expr, error) {
 		if found, err := relation.lookUp(name, true, s.Meter); found != nil || err != nil {
 			return found, err
 		}
-		return nil, s.MissingColumn(name, pgerr.New(pgerr.UndefinedColumn, "column %s.%s does not exist", relation[0].Name, name))
+		undefined := pgerr.New(pgerr.UndefinedColumn, "column %s.%s does not exist", relation[0].Name, name)
+		return nil, s.MissingColumn(name, s.orRowFunction(name, undefined))
 	}
 	namesRelation := isStar(ref)
 	for scope := range s.scopes {

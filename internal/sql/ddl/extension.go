@@ -33,7 +33,7 @@ func (c *Context) commentOnExtension(name string) error {
 	if err != nil {
 		return err
 	}
-	if !c.Schema().HasExtension(database, name) && (c.recordsExtensions() || !catalog.IsExtension(name)) {
+	if name != "plpgsql" && !c.Schema().HasExtension(database, name) && (c.recordsExtensions() || !catalog.IsExtension(name)) {
 		return errNoExtension(name)
 	}
 	c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "a comment of %q is not kept", name))

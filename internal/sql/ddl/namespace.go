@@ -187,7 +187,7 @@ func (c *Context) setSchema(s *pg.AlterObjectSchemaStmt) error {
 		return err
 	}
 	if c.Schema().IsTemporary(t.Namespace) {
-		return pgerr.New(pgerr.FeatureNotSupported, "cannot move objects into or out of temporary schemas")
+		return pgerr.New(pgerr.FeatureNotSupported, "cannot move objects into or out of temporary schemas").AsInPostgres()
 	}
 	to, err := c.place(&pg.RangeVar{Schemaname: s.Newschema, Relname: t.Name})
 	if err != nil || to.Namespace == t.Namespace {
@@ -225,7 +225,7 @@ func (c *Context) movable(s *pg.AlterObjectSchemaStmt) (*catalog.Table, error) {
 	}
 	name := c.find(s.Relation)
 	if found, ok := c.Schema().Sequence(name); ok && found.Owner != nil {
-		return nil, pgerr.New(pgerr.FeatureNotSupported, "cannot move an owned sequence into another schema")
+		return nil, pgerr.New(pgerr.FeatureNotSupported, "cannot move an owned sequence into another schema").AsInPostgres()
 	}
 	switch t := c.Schema().Object(name); {
 	case t == nil || t.Enum != nil:

@@ -210,7 +210,7 @@ func (c *Context) setOwner(name catalog.Name, options []*pg.Node) error {
 	case owner != nil && c.Schema().TableByID(owner.Table).Namespace != name.Namespace:
 		return pgerr.New(pgerr.NotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
 	case found.InColumn() && found.Owner.Columns[found.Slot].Identity != catalog.NoIdentity:
-		return pgerr.New(pgerr.FeatureNotSupported, "cannot change ownership of identity sequence")
+		return pgerr.New(pgerr.FeatureNotSupported, "cannot change ownership of identity sequence").AsInPostgres()
 	case found.InColumn() && owner != nil && *owner == catalog.ColumnRef{Table: found.Owner.ID, Slot: found.Slot}:
 		return nil
 	}

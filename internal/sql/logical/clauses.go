@@ -226,7 +226,7 @@ func (b *Builder) target(c *clauses, n *pg.Node, clause string) (int, error) {
 		return 0, err
 	}
 	if isSetOperation(c.statement) {
-		return 0, pgerr.New(pgerr.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
+		return 0, pgerr.New(pgerr.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").AsInPostgres().
 			WithDetail("Only result column names can be used, not expressions or functions.")
 	}
 	if err := b.binder.Meter.Step(len(c.targets) * bind.CompareWork); err != nil {
@@ -392,7 +392,7 @@ func (b *Builder) resolveLocking(c *clauses, s *pg.SelectStmt) error {
 		case isSetOperation(s):
 			return errLockedSetOperation
 		case c.grouped(b), len(c.distinct)+len(c.windows)+len(c.sets)+len(s.ValuesLists) > 0:
-			return pgerr.New(pgerr.FeatureNotSupported, "FOR UPDATE is not allowed with DISTINCT, GROUP BY, VALUES, or aggregate, window or set-returning functions")
+			return pgerr.New(pgerr.FeatureNotSupported, "FOR UPDATE is not allowed with DISTINCT, GROUP BY, VALUES, or aggregate, window or set-returning functions").AsInPostgres()
 		}
 		items, err := c.lockedItems(clause.LockedRels)
 		if err != nil {

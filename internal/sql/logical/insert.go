@@ -294,6 +294,9 @@ func CheckOperatorClass(class string, t datum.Type) error {
 		}
 		return pgerr.New(pgerr.UndefinedObject, `operator class "%s" does not exist for access method "btree"`, class)
 	case !t.Is(kind) && !(isText(t) && kind.Type().IsString()) && !(t.Is(datum.Cidr) && kind == datum.Inet):
+		if pgnames.PassesFor(t.CatalogName(), kind.Type().CatalogName()) {
+			return pgerr.Unsupported("the operator class %s for the type %s", class, t.Base())
+		}
 		return pgerr.New(pgerr.DatatypeMismatch, `operator class "%s" does not accept data type %s`, class, t.Base())
 	}
 	return nil

@@ -39,7 +39,7 @@ func (b *Builder) operand(s, operand *pg.SelectStmt, barrier bool) (Result, erro
 	return b.untypedQuery(operand, nil, bind.Clause{}, true)
 }
 
-var errLockedSetOperation = pgerr.New(pgerr.FeatureNotSupported, "FOR UPDATE is not allowed with UNION/INTERSECT/EXCEPT")
+var errLockedSetOperation = pgerr.New(pgerr.FeatureNotSupported, "FOR UPDATE is not allowed with UNION/INTERSECT/EXCEPT").AsInPostgres()
 
 // combine makes every set operation from a Union and an Aggregate, which can spill.
 func (b *Builder) combine(s *pg.SelectStmt, left, right Result) (Result, error) {

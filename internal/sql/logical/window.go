@@ -172,13 +172,13 @@ func (b *Builder) windowCall(name string, n *pg.FuncCall, scope bind.Scope, clau
 func (b *Builder) windowFunction(name string, n *pg.FuncCall, scope bind.Scope, arguments bind.Clause) (call WindowCall, err error) {
 	switch {
 	case n.AggDistinct || len(n.AggOrder) > 0:
-		return call, pgerr.New(pgerr.FeatureNotSupported, "DISTINCT or ORDER BY in a call is not implemented for window functions")
+		return call, pgerr.New(pgerr.FeatureNotSupported, "DISTINCT or ORDER BY in a call is not implemented for window functions").AsInPostgres()
 	case expr.AggregateSignatures(name) != nil:
 		call.IsAggregate = true
 		call.Aggregate, err = b.binder.AggregateCall(n, scope, arguments)
 		return call, err
 	case n.AggFilter != nil:
-		return call, pgerr.New(pgerr.FeatureNotSupported, "FILTER is not implemented for non-aggregate window functions")
+		return call, pgerr.New(pgerr.FeatureNotSupported, "FILTER is not implemented for non-aggregate window functions").AsInPostgres()
 	}
 	if call.Args, err = b.arguments(n, scope, arguments); err != nil {
 		return call, err

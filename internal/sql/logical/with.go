@@ -129,7 +129,7 @@ func (b *Builder) recursiveUnion(e *cteEntry, s *pg.SelectStmt) (Result, error) 
 		return b.with(s.WithClause, func() (Result, error) { return b.queryBody(s, false) })
 	}
 	if len(s.SortClause)+len(s.LockingClause) > 0 || s.LimitCount != nil || s.LimitOffset != nil {
-		return Result{}, pgerr.New(pgerr.FeatureNotSupported, "ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query is not implemented")
+		return Result{}, pgerr.New(pgerr.FeatureNotSupported, "ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query is not implemented").AsInPostgres()
 	}
 	return b.with(s.WithClause, func() (Result, error) {
 		start, err := b.query(s.Larg, nil, bind.Clause{})
@@ -209,7 +209,7 @@ func (b *Builder) cteScan(e *cteEntry) (Result, error) {
 			b.clauses.recursive = true
 		}
 	case e.Writes && e.Columns == nil:
-		return Result{}, pgerr.New(pgerr.FeatureNotSupported, "WITH query %q does not have a RETURNING clause", e.Name)
+		return Result{}, pgerr.New(pgerr.FeatureNotSupported, "WITH query %q does not have a RETURNING clause", e.Name).AsInPostgres()
 	}
 	e.references++
 	b.scanned = append(b.scanned, cte)

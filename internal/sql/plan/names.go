@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -123,7 +124,7 @@ func (o Options) Namespace(schema *catalog.Schema, name string) (*catalog.Table,
 	if found := schema.Namespace(o.Path, name); found != nil {
 		return found, nil
 	}
-	return nil, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", name)
+	return nil, pgnames.Schema.Missing(name, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", name))
 }
 
 // FindDatabase looks one up.

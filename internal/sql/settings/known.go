@@ -38,9 +38,9 @@ var known = []setting{
 	{name: "block_size", initial: "8192"},
 	{name: "lc_collate", initial: "C"},
 	{name: "lc_ctype", initial: "C.UTF-8"}, // upper and lower follow Unicode
-	{name: "lc_monetary", initial: "C"},
-	{name: "lc_numeric", initial: "C"},
-	{name: "lc_time", initial: "C"},
+	{name: "lc_monetary", initial: "C", apply: plainLocale},
+	{name: "lc_numeric", initial: "C", apply: plainLocale},
+	{name: "lc_time", initial: "C", apply: plainLocale},
 
 	{name: "application_name", apply: applicationName, reported: true},
 	{name: "TimeZone", initial: "UTC", apply: timeZone, reported: true},
@@ -146,6 +146,11 @@ func only(allowed ...string) applier {
 		}
 		return strings.Replace(strings.Replace(value, "true", "on", 1), "false", "off", 1), nil
 	}
+}
+
+func plainLocale(v *Values, value string) (string, error) {
+	_, err := only("c", "posix")(v, value)
+	return "C", err
 }
 
 // OnOff prints a Boolean as SHOW does.

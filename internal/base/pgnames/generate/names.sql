@@ -45,7 +45,7 @@ UNION ALL
 UNION ALL
 	SELECT 'type', pg_temp.spelled(typnamespace, typname), oid, NULL FROM pg_type WHERE typnamespace IN (TABLE lasting)
 UNION ALL
-	SELECT 'cast', pg_temp.type_name(castsource), oid, concat_ws(' ', pg_temp.type_name(casttarget), castcontext) FROM pg_cast
+	SELECT 'cast', pg_temp.type_name(castsource), oid, concat_ws(' ', pg_temp.type_name(casttarget), castcontext, castmethod) FROM pg_cast
 UNION ALL
 	SELECT 'relation', pg_temp.spelled(relnamespace, relname), oid,
 		(SELECT string_agg(attname, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND relkind <> 'i')

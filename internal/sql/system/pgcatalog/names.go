@@ -72,7 +72,7 @@ func (s *snapshot) typeNamed(text string) (uint32, error) {
 			}
 		}
 	}
-	if slices.ContainsFunc(candidates, s.hasRowType) {
+	if slices.ContainsFunc(candidates, s.hasRowType) || slices.ContainsFunc(candidates, s.hasRowArrayType) {
 		return 0, errRowType
 	}
 	builtin := bind.BuiltinName(name.Names)
@@ -85,6 +85,12 @@ var errRowType = pgerr.Unsupported("the type of a table's rows as a regtype")
 func (s *snapshot) hasRowType(name qualifiedName) bool {
 	r := s.byName[name]
 	return r != nil && r.table != nil && r.index == nil && r.sequence == nil
+}
+
+// hasRowArrayType reports whether a name is that of the array of such a type.
+func (s *snapshot) hasRowArrayType(name qualifiedName) (isArray bool) {
+	name.name, isArray = strings.CutPrefix(name.name, "_")
+	return isArray && s.hasRowType(name)
 }
 
 // isHiddenArray reports whether an enum has the name of an array type. PostgreSQL would have renamed the array.
