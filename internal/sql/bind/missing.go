@@ -67,10 +67,12 @@ func signature(name string, args []datum.Type) string {
 
 // namesUsersArray reports whether n is PostgreSQL's name for the array of an enum or a row type, such as _orders.
 func (b *Binder) namesUsersArray(n *pg.TypeName) bool {
-	name, isArray := RelationName(n.Names), false
-	if name.Relname, isArray = strings.CutPrefix(name.Relname, "_"); !isArray || b.Routines.Object == nil {
+	name := RelationName(n.Names)
+	element, isArray := strings.CutPrefix(name.Relname, "_")
+	if !isArray || b.Routines.Object == nil {
 		return false
 	}
+	name.Relname = element
 	t := b.Routines.Object(name)
 	return t != nil && len(t.Columns) > 0 || b.Enums != nil && b.Enums(name) != nil
 }
