@@ -37,6 +37,7 @@ type receiptFile struct {
 	// unread is an error of the reading that may pass. The node must not go on, or it would overwrite the receipts.
 	unread error
 	due    chan struct{} // tells keepWriting that there is something to write
+	failed bool          // the last write has failed, so the next takes all slots. Only the writer uses this.
 
 	mu       sync.Mutex
 	slots    []byte        // what the file should hold
@@ -58,10 +59,6 @@ func readReceiptFile(fs vfs.FS, dir string) (*receiptFile, map[base.ShardID]entr
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		slog.Error("this node's receipts cannot be read", "error", err)
 	}
-	if len(f.slots) > 0 { // they may be only in the kernel's cache: see disk.Rewrite
-		f.next, f.to = make(chan struct{}), len(f.slots)
-		signal(f.due)
-	}
 	stored := map[base.ShardID]entryID{}
 	for shard := range base.ShardID(len(f.slots) / slotLen) {
 		if entry := decodeSlot(f.slots[int(shard)*slotLen:]); entry != (entryID{}) {
@@ -78,6 +75,21 @@ func (f *receiptFile) read() error {
 	}
 	f.slots, err = io.ReadAll(file)
 	return errors.Join(err, file.Close())
+}
+
+// rewrite makes what was read durable, since it may be only in the kernel's cache: see disk.Rewrite.
+func (f *receiptFile) rewrite() {
+	if len(f.slots) > 0 && f.unread == nil {
+		f.noteWrite(disk.Rewrite(f.fs, f.path, f.slots, 0))
+	}
+}
+
+// noteWrite takes the result of a write. One that finds no space is only logged, since its commits stand anyway.
+func (f *receiptFile) noteWrite(err error) {
+	if err != nil && !f.failed {
+		slog.Warn("this node keeps its receipts only in memory for now", "error", err)
+	}
+	f.failed = err != nil
 }
 
 func decodeSlot(slot []byte) entryID {
@@ -130,10 +142,10 @@ func (f *receiptFile) await(ctx context.Context) {
 	}
 }
 
-// keepWriting runs until ctx ends. A write that finds no space is logged, since its commits stand anyway.
+// keepWriting runs until ctx ends.
 func (f *receiptFile) keepWriting(ctx context.Context) {
 	var file vfs.File
-	for failed := false; ; {
+	for {
 		select {
 		case <-f.due:
 		case <-ctx.Done():
@@ -142,7 +154,7 @@ func (f *receiptFile) keepWriting(ctx context.Context) {
 			}
 			return
 		}
-		data, at := f.beginWrite(failed)
+		data, at := f.beginWrite(f.failed)
 		var err error
 		if file == nil {
 			file, err = f.open()
@@ -152,10 +164,7 @@ func (f *receiptFile) keepWriting(ctx context.Context) {
 				err = file.SyncData()
 			}
 		}
-		if err != nil && !failed {
-			slog.Warn("this node keeps its receipts only in memory for now", "error", err)
-		}
-		failed = err != nil
+		f.noteWrite(err)
 		f.endWrite()
 	}
 }
