@@ -49,8 +49,32 @@ func TestDDLThatWaitsForAJobObeysLockTimeout(t *testing.T) {
 	}
 }
 
-// A statement that is a job from its start waits in the queue of jobs, and not at its gateway.
-func TestAQueuedJobObeysLockTimeout(t *testing.T) {
+// A detached job holds no table lock, so a statement behind it becomes a job, and waits in the queue of jobs.
+func TestAQueuedJobObeysLockTimeoutUnlessItIsDetached(t *testing.T) {
+	f := startAlone(t)
+	const drop = "DROP INDEX by_a"
+	f.admin.Do("CREATE INDEX by_a ON t (a)")
+	clock := newNodeClock(f)
+	held := f.hold("change.down.write-only")
+	first := f.detach(f.owner, drop)
+	held.AwaitHeld()
+	f.admin.Do("SET lock_timeout = 100; SET ledgerline.detach = on")
+	detached := f.admin.Int(drop)
+	f.admin.Do("RESET ledgerline.detach")
+	clock.failsWithin(time.Second, pgerr.LockNotAvailable, f.admin.Go(drop))
+	if f.admin.Int("SELECT count(*) FROM ledgerline.jobs WHERE id > $1 AND error LIKE '%lock timeout%'", detached) != 1 {
+		t.Error("the statement timed out before it was a job")
+	}
+	held.Release()
+	f.awaitEnd(first, "done")
+	f.awaitEnd(detached, "failed")
+	if why := f.job(detached, "error"); !strings.Contains(why, "does not exist") {
+		t.Errorf("the detached job did not wait until the index was gone: %s", why)
+	}
+}
+
+// The block holds its table lock until its job ends, so the statement waits at its gateway.
+func TestDDLBehindABlocksJobObeysLockTimeout(t *testing.T) {
 	f := startAlone(t)
 	clock := newNodeClock(f)
 	held := f.hold("change.committed")
@@ -62,7 +86,7 @@ func TestAQueuedJobObeysLockTimeout(t *testing.T) {
 	f.must(<-altered)
 }
 
-func TestLockTimeoutEndsOnlyTheQueuedJobsThatAClientWaitsFor(t *testing.T) {
+func TestLockTimeoutBehindABlockEndsOnlyTheDDLThatAClientWaitsFor(t *testing.T) {
 	f := startAlone(t)
 	reserved := f.owner.Point("change.table")
 	reserved.HoldNext()
