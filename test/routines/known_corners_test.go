@@ -16,8 +16,6 @@ func TestKnownBugSomeCornersDifferFromPostgres(t *testing.T) {
 			$$BEGIN EXECUTE 'SELECT ' || value; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$`)
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT try($$'{{1},{2,3}}'::int[]$$)", "caught"},
-		{"SELECT try($$extract(julian FROM now())$$)", "ok"},
-		{"SELECT try($$'a'::text ~<~ 'b'$$)", "ok"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {

@@ -20,6 +20,9 @@ type Routines struct {
 	Schema *catalog.Schema
 	Find   func(name *pg.RangeVar) []*catalog.Table
 	Object func(name *pg.RangeVar) *catalog.Table
+	Path   catalog.Path
+	// ImpliedExtensions offers the names of every extension, whether or not the database has it.
+	ImpliedExtensions bool
 }
 
 // Pins hold the calls in a stored text to the routines that they meant when it was made. The zero value holds none.
@@ -165,7 +168,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		hides := func(earlier *expr.Func) bool { // on search_path
 			return candidates[earlier].object != nil && candidates[earlier].object.Namespace != t.Namespace && slices.Equal(earlier.Args, f.Args)
 		}
-		if f != nil && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || expr.ExtensionFunctions[name] != "") { // whose extension the user cannot have meant
+		if f != nil && !slices.ContainsFunc(signatures, hides) && (!slices.ContainsFunc(others, isTwin) || b.hidesExtension(t)) {
 			signatures, candidates[f] = append(slices.DeleteFunc(signatures, isTwin), f), c
 		}
 	}
@@ -174,12 +177,10 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 	}
 	best := b.resolveWithRows(signatures, args)
 	if len(best) != 1 || hasTwin(signatures, best[0]) {
-		err := unresolved(name, b.sqlTypes(args), len(best) > 0)
-		mayBeBuiltIn := len(others) > 0 || len(n.Funcname) == 1 && absentFunctions.MatchString(name)
-		if len(best) == 0 && mayBeBuiltIn && n != b.Procedure {
-			err = pgerr.From(err).WithDetail(MayLackForm)
+		if len(best) > 0 || n == b.Procedure {
+			return nil, nil, undefinedCall(name, b.sqlTypes(args), len(best) > 0)
 		}
-		return nil, nil, err
+		return nil, nil, b.unresolved(name, b.sqlTypes(args), false)
 	}
 	c, isRoutine := candidates[best[0]]
 	switch {
@@ -239,7 +240,7 @@ func (s clauseBinder) collationOfCall(n *pg.FuncCall, args []*expr.Expr) (string
 
 // Rivals returns the built-in scalar functions with which the routines of a name compete.
 func (b *Binder) Rivals(name string) []*expr.Func {
-	if takesSequence(name) { // MeansRoutine has ruled them out
+	if takesSequence(name) || b.yieldsToRoutines(name) { // MeansRoutine has ruled out the former
 		return nil
 	}
 	return slices.Concat(b.Functions[name], expr.Builtins(name))
