@@ -9,7 +9,7 @@ Status: current.
 **Fix.** The job's record carries it. While a job has changed nothing, the owner fails it with 55P03 once another has been in its way for that long. The failure is a compare-and-swap on the record, so it cannot hit a job that has begun.
 A fill gives the timeout to its transactions, and is rolled back as after any other failure. A detached job has no timeout, because nobody waits.
 
-**Tests.** `TestAQueuedJobObeysLockTimeout`, `TestLockTimeoutEndsOnlyTheQueuedJobsThatAClientWaitsFor` and `TestAVolatileDefaultObeysLockTimeout`.
+**Tests.** `TestAQueuedJobObeysLockTimeoutUnlessItIsDetached` and `TestAVolatileDefaultObeysLockTimeout`.
 
 **Cost.** DDL under a short `lock_timeout` can fail where it used to wait, and a fill can do so late in its work. The record has a new field, so this needs format version 5. A new owner starts the timeout again.
 
