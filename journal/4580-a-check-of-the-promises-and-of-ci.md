@@ -31,7 +31,7 @@ That covers subtests, a fuzz target's seeds, panics, races and timeouts. A build
 
 Thirty tests of `e213b35d` no longer exist by their names. Each was renamed, replaced with its feature, or served only a mixed cluster below format 6. One known bug, of an old etcd, became a limit of the fault model.
 
-- **A renamed test silently leaves the coverage list,** and so the race detector. Twelve had. The records of renamed tests are carried over; five of the twelve have no single successor.
+- **A renamed test silently leaves the coverage list,** and so the race detector. Eleven had. The records of renamed tests are carried over; five of the eleven have no single successor.
 - **A test counts as changed only by its own text,** so `.ci/run quick` does not run one whose helper or script has changed. Changed tests get the race detector only up to their budget.
 - **The limits of 1 s and 4 s are those of [1600](1600-a-fourth-check-of-changed-tests.md).** Their clock is as strict while a write takes under 20 ms, and looser in proportion beyond that, which is its purpose.
 
