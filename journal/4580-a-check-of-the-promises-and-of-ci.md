@@ -20,7 +20,7 @@ It aimed at what has changed since `e213b35d`. The machine was overloaded, each 
 | E5 | | **Broken,** as in `e213b35d` |
 
 **E5** says that a snapshot which only reads never gets 40001. It does, after another's `TRUNCATE`, or `ALTER COLUMN ... TYPE ... USING` of a column that it has read. That is on purpose, since the alternative
-is to show it other rows, but the list of bugs did not say so. PostgreSQL makes the DDL wait.
+is to show it other rows, but the promise does not say so. PostgreSQL makes the DDL wait.
 
 P4a, P4e, P6d, O2, and the promises about backups, upgrades, security, functions and notifications were not exercised.
 
