@@ -76,6 +76,12 @@ func TestAChangeThatWouldAlterAStoredTextIsRefused(t *testing.T) {
 		{"CREATE FUNCTION f(n int) RETURNS int RETURN n; CREATE FUNCTION g(n int DEFAULT f(1)) RETURNS int RETURN n",
 			"CREATE OR REPLACE FUNCTION f(n int DEFAULT g(2)) RETURNS int RETURN n", "CREATE OR REPLACE FUNCTION f(n int DEFAULT 2) RETURNS int RETURN n"},
 		{"CREATE FUNCTION f(n int) RETURNS int RETURN n", "CREATE OR REPLACE FUNCTION f(n int DEFAULT f(1)) RETURNS int RETURN n", "DROP FUNCTION f"},
+		// In a dump, these arguments have no cast, and so would go to the new overload.
+		{"CREATE VIEW v AS SELECT shown('(,bank,Rome,,)')", "CREATE FUNCTION shown(text) RETURNS int RETURN 1", "CREATE FUNCTION shown(text, int) RETURNS int RETURN 1"},
+		{"CREATE FUNCTION f() RETURNS text RETURN shown(NULL); CREATE FUNCTION g(text) RETURNS int RETURN 1", "ALTER FUNCTION g RENAME TO shown",
+			"SET LOCAL check_function_bodies = off; ALTER FUNCTION g RENAME TO shown"},
+		{"CREATE FUNCTION f(t text DEFAULT shown(NULL)) RETURNS int RETURN 1; CREATE VIEW v AS SELECT shown(slip) FROM slip",
+			"CREATE FUNCTION shown(t text, n int DEFAULT 0) RETURNS int RETURN 1", "DROP FUNCTION f; CREATE FUNCTION shown(text) RETURNS int RETURN 1"},
 	} {
 		conn.Do("BEGIN; " + c.define + "; SAVEPOINT s")
 		conn.Fails(pgerr.FeatureNotSupported, c.refused)

@@ -30,7 +30,7 @@ func asCopied(routines bind.Routines, copied []catalog.TableID) bind.Routines {
 	return routines
 }
 
-// checkTakesNoCall refuses a routine's new name or default if a copied body would call that routine from now on.
+// checkTakesNoCall refuses a routine's new name or default if a copied body, or a dump, would call that routine from now on.
 func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 	schema := c.Schema()
 	isBeside := func(id catalog.TableID) bool {
@@ -62,7 +62,7 @@ func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 		}
 	}
 	c.outdateUncommittedCopies(routine, isCopied)
-	return nil
+	return c.checkTakesNoRow(routine)
 }
 
 // outdateUncommittedCopies gives a new edition to each function that may call the routine from now on, and has no copy yet.

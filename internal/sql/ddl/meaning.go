@@ -52,19 +52,51 @@ func (c *Context) checkMeanings(movesNames bool) error {
 }
 
 func checkMeaning(old, next *Context, holder *catalog.Table, was storedText, withNames bool) error {
-	now := next.Schema().ObjectByID(holder.ID)
-	texts := textsOf(now)
+	texts := textsOf(next.Schema().ObjectByID(holder.ID))
 	at := slices.IndexFunc(texts, func(text storedText) bool { return text.key == was.key })
 	if at < 0 {
 		return nil
 	}
+	return compareMeanings(old, next, holder, was, texts[at], withNames)
+}
+
+// checkTakesNoRow refuses a routine's new name or default if a stored text would call that routine once a dump has been
+// loaded. A dump has no pins, and no cast on a literal, a NULL or a ROW(...) that a text passes for a table's row.
+func (c *Context) checkTakesNoRow(routine *catalog.Table) error {
+	var rivals []catalog.TableID
+	for _, t := range c.Schema().Overloads(routine.Routine.Name) {
+		takesRows := slices.ContainsFunc(t.Routine.Inputs(), func(p catalog.Param) bool { return p.Type.Row != 0 })
+		if takesRows && t.ID != routine.ID && t.Namespace == routine.Namespace {
+			rivals = append(rivals, t.ID)
+		}
+	}
+	if rivals == nil || c.Options.ForwardReferences { // an earlier release's backup may have such a routine
+		return nil
+	}
+	for _, holder := range c.objects() {
+		for _, text := range textsOf(holder) {
+			if !slices.ContainsFunc(text.uses, func(id catalog.TableID) bool { return slices.Contains(rivals, id) }) {
+				continue
+			}
+			dumped := text
+			dumped.uses = append(slices.Clip(text.uses), routine.ID)
+			if err := compareMeanings(c, c, holder, text, dumped, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// compareMeanings refuses the statement unless one of a holder's texts means under next what it did under old.
+func compareMeanings(old, next *Context, holder *catalog.Table, was, is storedText, withNames bool) error {
 	meant, err := old.meaningOf(holder, was, withNames)
 	if expr.Interrupted(err) {
 		return err
 	} else if err != nil {
 		return nil // a text that fails already holds no migration back
 	}
-	means, err := next.meaningOf(now, texts[at], withNames)
+	means, err := next.meaningOf(next.Schema().ObjectByID(holder.ID), is, withNames)
 	if expr.Interrupted(err) {
 		return err
 	} else if err == nil && slices.EqualFunc(meant, means, isSameReferent) {

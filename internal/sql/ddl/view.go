@@ -139,12 +139,11 @@ func (z timeLiterals) spellOut(query *pg.Node) {
 // eachLiteral binds a stored view again, to tell how its quoted literals are read.
 func (c *Context) eachLiteral(view *catalog.Table, visit func(location int32, text string, value *expr.Expr)) error {
 	binder := c.newBinder()
-	binder.OnLiteral = visit
+	binder.OnLiteral, binder.Pins = visit, bind.PinTo(view.Query().Routines)
 	return c.bindStoredView(binder, view)
 }
 
 func (c *Context) bindStoredView(binder *bind.Binder, view *catalog.Table) error {
-	binder.Pins = bind.PinTo(view.Query().Routines)
 	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
 	if err == nil {
 		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
