@@ -341,6 +341,8 @@ type removal struct {
 	old, next keyValue // next is what the row has in its place, or nil if the row is deleted
 	position  int      // of the write
 	actedAt   int      // how many writes came before its action, if that fires triggers
+
+	hasNewChild bool // a trigger has made a row refer to the key since the search for its children
 }
 
 func (fk *foreignKey) actionFor(r removal) catalog.Action {

@@ -12,8 +12,9 @@ import (
 // Triggers can see the order of a foreign key's actions. So if an action fires any, the actions of its round run in
 // PostgreSQL's order: parent by parent as they were written, and for each parent key by key, each like a statement.
 //
-// One search for each key still finds and locks the children of all parents. No child can join them later, since
-// its parent is gone. But an earlier action or a trigger can write one, and that parent's children are then read again.
+// One search for each key still finds and locks the children of all parents. No other transaction's child can join them
+// later, since its parent is gone. But an earlier action or a trigger can write a child, and a trigger can add one under
+// a key that another row has taken. That parent's children are then read again.
 
 // An action is what one foreign key has to do for some removed keys.
 type action struct {
@@ -195,16 +196,45 @@ func (t *turnTaker) charge(bytes int) error {
 
 // take runs one turn.
 func (t *turnTaker) take(ctx context.Context, next *turn) error {
-	if !slices.ContainsFunc(next.children, next.search.isOutdated) {
+	if err := next.search.noteNewChildren(); err != nil {
+		return err
+	}
+	earlier := next
+	if slices.ContainsFunc(next.removals, func(r removal) bool { return r.hasNewChild }) {
+		earlier = nil
+	} else if !slices.ContainsFunc(next.children, next.search.isOutdated) {
 		return t.act(ctx, next)
 	}
 	before := len(t.searches)
 	defer t.closeFrom(before)
-	again, err := t.find(ctx, next.action, next)
+	again, err := t.find(ctx, next.action, earlier)
 	for i := 0; i < len(again) && err == nil; i++ {
 		err = t.act(ctx, again[i])
 	}
 	return err
+}
+
+// noteNewChildren marks the removed keys that triggers have made a row refer to since the search.
+func (c *childSearch) noteNewChildren() error {
+	b, fk := &c.txn.buffer, c.fk
+	for rows := b.Find(fk.child); c.noted < b.Len(); c.noted++ {
+		w := b.At(c.noted)
+		if w.Table != rows || !c.txn.nesting.made(c.noted) {
+			continue
+		}
+		was, err := fk.referenceOf(b.VersionBefore(c.noted, c.noted, false))
+		if err != nil {
+			return err
+		}
+		is, err := fk.referenceOf(w.Row)
+		if err != nil {
+			return err
+		}
+		if r := c.byKey[string(fk.changedKey(is, was))]; r != nil {
+			r.hasNewChild = true
+		}
+	}
+	return nil
 }
 
 // isOutdated reports whether the transaction has written a child since the search that found it.

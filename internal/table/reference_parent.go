@@ -231,6 +231,7 @@ type childSearch struct {
 	mode   searchMode
 	byKey  map[string]*removal
 	within []Range // the primary keys of all children, if they are known
+	noted  int     // the position of the first write that noteNewChildren has not seen
 }
 
 // searchChildren deals with the rows that refer to some removed keys, and records the search for the commit.
@@ -259,7 +260,7 @@ func (t *Txn) openSearch(ctx context.Context, a action, mode searchMode) (*child
 	if s == nil {
 		return nil, err
 	}
-	c := &childSearch{s, action{fk, a.removals}, mode, make(map[string]*removal, len(a.removals)), nil}
+	c := &childSearch{s, action{fk, a.removals}, mode, make(map[string]*removal, len(a.removals)), nil, s.start}
 	for i := range c.removals {
 		r := &c.removals[i]
 		r.encoded = fk.encode(fk.index, r.old) // the index may be another by now

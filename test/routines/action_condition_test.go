@@ -45,6 +45,22 @@ func TestTheActionForOneParentEndsBeforeTheNextBegins(t *testing.T) {
 	gives(t, conn, firedTriggers, "a|6")
 }
 
+func TestAnActionReachesAChildThatAnEarlierActionsTriggerAdded(t *testing.T) {
+	t.Parallel()
+	conn := startFamilies(t)
+	conn.Do(`CREATE FUNCTION adds() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			IF NOT EXISTS (SELECT FROM log) THEN
+				INSERT INTO log DEFAULT VALUES; INSERT INTO parent VALUES (3 - OLD.parent); INSERT INTO child VALUES (9, 3 - OLD.parent);
+			END IF;
+			RETURN coalesce(NEW, OLD); END$$;
+		CREATE TRIGGER a BEFORE DELETE OR UPDATE ON child FOR EACH ROW EXECUTE FUNCTION adds()`)
+	for _, write := range []string{"UPDATE parent SET id = id + 10", "DELETE FROM parent"} {
+		conn.Do("BEGIN; " + write)
+		gives(t, conn, "SELECT (SELECT count(*) FROM parent WHERE id < 3), count(*) FROM child WHERE parent < 3", "1|0")
+		conn.Do("ROLLBACK")
+	}
+}
+
 func TestARowTriggersConditionDoesNotSeeWhatItsActionsStatementTriggerWrote(t *testing.T) {
 	t.Parallel()
 	conn := startFamilies(t)
