@@ -28,6 +28,8 @@ func TestAFunctionOfOneTablesRowsTakesNoOthers(t *testing.T) {
 		gives(t, conn, query, want)
 	}
 	conn.Fails(pgerr.UndefinedFunction, "SELECT whose(twin) FROM twin")
+	conn.Do("CREATE FUNCTION all_b() RETURNS SETOF b LANGUAGE sql AS 'TABLE b'")
+	gives(t, conn, "SELECT to_json(x), p FROM all_b() x (p, q)", `{"id":2,"w":3}|2`) // an alias does not rename a type's fields
 }
 
 const usersAndOrders = `CREATE TABLE users (id int PRIMARY KEY, name text, secret text); INSERT INTO users VALUES (1, 'ann', 'pw');

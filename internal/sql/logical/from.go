@@ -145,7 +145,10 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	if columns := s.scope[0].Columns; hasTableOID {
 		columns[len(columns)-1].System = true
 	}
-	for i := 0; isView && len(alias.GetColnames()) > 0 && i < len(result.Columns); i++ {
+	if function, ok := result.Node.(*Function); ok && n.GetRangeFunction() != nil {
+		s.scope[0].Of = function.rowsOf()
+	}
+	for i := 0; (isView || s.scope[0].Of != 0) && len(alias.GetColnames()) > 0 && i < len(result.Columns); i++ {
 		s.scope[0].Row = append(s.scope[0].Row, bind.Column{Name: result.Columns[i].Name, Type: result.Columns[i].Type, Slot: result.IDs[i]})
 	}
 	if isView {
@@ -153,9 +156,6 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	}
 	if alias == nil {
 		s.scope[0].Schema = schema
-	}
-	if function, ok := result.Node.(*Function); ok && n.GetRangeFunction() != nil {
-		s.scope[0].Of = function.rowsOf()
 	}
 	s.scope[0].Scalar = n.GetRangeFunction() != nil && len(result.Columns) == 1
 	s.items[0].derived = slices.ContainsFunc(b.Uses[uses:], func(u Use) bool { return u.Table != nil })
