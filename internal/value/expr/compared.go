@@ -38,6 +38,8 @@ func (e *Expr) MarkCompared() *Expr {
 func beyondTimestamps(d datum.Datum) datum.Datum {
 	if d.Int() < 0 {
 		return datum.NewInt(math.MinInt64 + 1)
+	} else if d.Int() < math.MaxInt32 { // dates keep their order, since a user may have cast both operands
+		return datum.NewInt(math.MaxInt64 - math.MaxInt32 + d.Int())
 	}
 	return datum.NewInt(math.MaxInt64 - 1)
 }
