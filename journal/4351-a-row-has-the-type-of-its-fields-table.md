@@ -31,7 +31,7 @@ The plan cache's key has each field's table, since one statement can meet a `rec
 - The alias of a function in `FROM` stood for its only column, even if that was a table's. It is now the row. And a cast of text to a row cut a field that was too long, where PostgreSQL gives 22001.
 - A restore refused an old `RETURN` body, since it turned `check_function_bodies` off only for views. The test of an upgrade found that.
 
-**Left.** A dump has no cast on a literal, a NULL or a subquery's row that a definition passes for a table's row, since a view cannot name such a type. So a later overload for text takes that literal once the dump is loaded, and PostgreSQL refuses a subquery's row that has become too short. A restore hides later overloads, and fills the row up.
+**Left.** A dump has no cast on a literal, a NULL or a subquery's row that a definition passes for a table's row, since a view cannot name such a type. So a later overload for text takes that literal once the dump is loaded, and PostgreSQL refuses a subquery's row that has become too short. A restore hides later overloads, and fills the row up. Such an overload is [now refused](4540-a-check-of-order-rows-and-dates.md).
 A procedure whose only output is a row gets 42804, as it did before: `emitValue` takes that row for the whole result.
 
 **Tests.** `TestRowsChooseOverloadsAsInPostgres` compares 65 ways to come by a row under 9 sets of overloads. `TestTheRowsInAnEarlierReleasesTextsKeepTheirMeaning` upgrades and restores.
