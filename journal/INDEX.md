@@ -115,7 +115,7 @@ This page is generated. [README.md](README.md) says how.
 | [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | current |
 | [245](245-split-the-shards-leader-and-machine.md) | Give the lock table, the write intents, the row cache and index ingest their own APIs | current |
 | [246](246-a-newcomer-reads-the-tour.md) | Have a newcomer explain the design back, and rename what they had to guess | current |
-| [4450](4450-a-manual-of-rules.md) | The manual gives rules, and the journal keeps the rare cases | current |
+| [4450](4450-a-manual-of-rules.md) | The manual gives rules, and one page keeps the rare cases | current |
 
 ## Index changes: schema leases, jobs and uniqueness
 
@@ -597,7 +597,6 @@ This page is generated. [README.md](README.md) says how.
 | [2042](2042-a-pattern-carries-its-collation.md) | A pattern carries its collation | current |
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
-| [4451](4451-rare-differences-from-postgresql.md) | Rare differences from PostgreSQL, and other cases that the manual leaves out | current |
 
 ### Bugs that independent checks found
 
@@ -767,6 +766,8 @@ This page is generated. [README.md](README.md) says how.
 | [3642](3642-a-loop-skips-a-row-that-it-has-written.md) | A loop skips a row that it has written | superseded by [4200](4200-work-in-the-order-of-postgresql.md) |
 | [3661](3661-a-later-twin-takes-over-stored-calls.md) | A later twin takes over stored calls | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
+| [4540](4540-a-check-of-order-rows-and-dates.md) | An independent check of the order of work, row types and dates | current |
+| [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -945,6 +946,7 @@ This page is generated. [README.md](README.md) says how.
 | [3584](3584-what-a-check-of-the-tools-left-open.md) | What a check of the tools left open | current |
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
+| [4520](4520-a-check-of-restores-and-upgrades.md) | A check of restores, undo and the upgrade from format 6 | current |
 
 ## Raft and its log
 
@@ -1377,6 +1379,8 @@ This page is generated. [README.md](README.md) says how.
 | [3570](3570-a-check-of-tests-that-could-fail-by-chance.md) | A check of the latest tests, and three that could fail by chance | current |
 | [4050](4050-the-race-detector-takes-a-third.md) | The race detector takes a third of the cluster tests | current |
 | [4051](4051-a-clock-for-limits-and-a-count-of-elections.md) | A clock for a test's limits, and a count of elections | current |
+| [4580](4580-a-check-of-the-promises-and-of-ci.md) | A check of the promises, and of the shorter CI | current |
+| [4601](4601-a-check-of-the-tests-that-the-block-rule-changed.md) | A check of the tests that changed with the rule for blocks | current |
 
 ### Bugs that independent checks found
 
@@ -1421,3 +1425,4 @@ This page is generated. [README.md](README.md) says how.
 | [2584](2584-what-these-fixes-cost-the-main-job.md) | What the fixes from 5bde22ab to 1a2b514d cost the main job | current |
 | [3203](3203-what-the-second-batch-of-fixes-cost.md) | What the fixes from 335c6a24 to 9f16402e cost the main job | current |
 | [3389](3389-what-the-rounds-fixes-cost.md) | What the fixes from 5bde22ab to 91fec8d8 cost the main job | current |
+| [4620](4620-what-the-fixes-cost-the-main-job.md) | The fixes of wrong answers show no cost to the main job | current |
