@@ -77,6 +77,7 @@
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
+//   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk.
 //   - store.flush-scans: A build's or a check's scan flushes the memtable, as it must when it cannot read that apart from
