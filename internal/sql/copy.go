@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -142,16 +141,16 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	defer func() { p.run.Feed = nil }() // otherwise an idle session would keep the saved rows in memory
 	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
-		err = s.start(ctx, p, l.autocommit && p.last, time.Now())
+		err = s.openPortal(ctx, p, l.autocommit && p.last)
 		if err == pgerr.ErrResultChanged && l.nameColumns(ctx) {
-			err = s.start(ctx, p, l.autocommit && p.last, time.Now())
+			err = s.openPortal(ctx, p, l.autocommit && p.last)
 		}
 		if err == nil && l.mayHaveBeenConverted() {
 			return 0, errRetyped
 		}
 		if err == nil {
 			l.replay, p.run.Feed = slices.Clone(l.saved), func(row []datum.Datum) (bool, error) { return l.nextRow(ctx, row) }
-			count, err = s.write(ctx, p, l.autocommit && p.last)
+			count, err = s.writeOpened(ctx, p, l.autocommit && p.last)
 		}
 		if err == nil || !l.autocommit || !retryable(err, attempt) || !s.canReturnTo(&before) {
 			return count, err

@@ -106,7 +106,7 @@ func (s *Session) open(ctx context.Context, p *Portal) error {
 		return err
 	}
 	defer ticket.Leave()
-	if err := s.start(ctx, p, false, time.Now()); err != nil {
+	if err := s.openPortal(ctx, p, false); err != nil {
 		return err
 	}
 	return s.portals.suspend(p)

@@ -7,7 +7,8 @@
 // table, checks that its plan is valid for both, and pulls rows from package exec.
 // DDL edits the transaction's private schema (private.go), unless it needs an F1 job of its own.
 //
-// A Session drives each statement (run.go). Its parts own the state:
+// A Session drives each statement (run.go). One test keeps the rare cases off that path (plain.go), and
+// one table says why a statement runs again (restart.go). The Session's parts own the state:
 //
 //	txnBlock      the transaction block and its savepoints (block.go)
 //	variables     SET, SHOW, and what system functions see of the session (variables.go)

@@ -29,6 +29,11 @@ type source struct {
 	sent    []Sent           // otherwise
 }
 
+// isOutdatedIn reports whether the types may still change, and were inferred under another version of a schema.
+func (s *source) isOutdatedIn(schema *catalog.Schema) bool {
+	return s.version != 0 && s.version != schema.Version
+}
+
 // errRetyped is not retried by the node: only the client can send the values again.
 var errRetyped = pgerr.New(pgerr.SerializationFailure, "a column has changed its type since the statement's values were sent")
 
@@ -39,7 +44,7 @@ func (s *Statement) copiesOutText() bool {
 
 // inferAgain gives a portal's statement the types that it would have if it had been parsed under a schema.
 func (s *Session) inferAgain(ctx context.Context, p *Portal, schema *catalog.Schema) error {
-	if p.source.version == 0 || p.source.version == schema.Version {
+	if !p.source.isOutdatedIn(schema) {
 		return nil
 	}
 	next, args, err := s.reread(ctx, p, schema)
