@@ -439,6 +439,9 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := b.checkCopies(ctx); err != nil {
+		return err
+	}
 	if err := b.unskip(ctx); err != nil {
 		return err
 	}
@@ -448,7 +451,6 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	}
 	t, text := b.txn, b.ddlText
 	t.KeepShut(b.locks.Fenced())
-	t.GuardCopies(b.locks.Fenced())
 	if err := t.TranscribeDDL(ctx); err != nil {
 		return err
 	}

@@ -24,8 +24,6 @@ type nesting struct {
 	spans       []positions // of the writes of the statements that have interrupted others, in order
 	triggers    Triggers    // of the statement that is running
 	checked     int         // likewise: the position up to which CheckInserted has looked
-
-	wasAutocommit bool // before AllowNesting
 }
 
 // positions are those of some writes, without the last.
@@ -73,7 +71,7 @@ func IsConcurrentUpdate(err error) bool { return errors.Is(err, errConcurrentUpd
 // AllowNesting comes before a statement that may be interrupted. Its transaction may then have several, whatever Begin was told.
 func (t *Txn) AllowNesting() {
 	if t.autocommit {
-		t.autocommit, t.nesting.wasAutocommit = false, true
+		t.autocommit = false
 		t.kv.SetInteractive()
 	}
 }

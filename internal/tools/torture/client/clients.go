@@ -114,6 +114,11 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	for i := range gateways {
 		c.gateways = append(c.gateways, c.nodes[i*len(c.nodes)/gateways])
 	}
+	for i := 0; c.Inverted && i < len(invertedExtensions); i++ {
+		if _, err := first.queryWithRetry(ctx, "CREATE EXTENSION IF NOT EXISTS "+invertedExtensions[i]); err != nil {
+			return nil, err
+		}
+	}
 	for _, t := range c.allTables() {
 		if err := t.create(ctx, first); err != nil {
 			return nil, err
