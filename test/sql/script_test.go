@@ -30,6 +30,16 @@ func TestScripts(t *testing.T) {
 	runScripts(t, "testdata", testcluster.Start(t, testcluster.Options{}).DSNs())
 }
 
+// The test for a plain statement or commit only saves work, so the answers are the same when it always fails.
+// These scripts have the most kinds of statement and transaction for their time.
+func TestScriptsOffThePlainPath(t *testing.T) {
+	t.Parallel()
+	dsns := testcluster.Start(t, testcluster.Options{Faults: []string{"table.never-plain"}}).DSNs()
+	for _, name := range []string{"cursors", "ddl", "foreign_keys", "function_scopes", "transaction", "write"} {
+		t.Run(name, func(t *testing.T) { runScripts(t, "testdata/portable/"+name, dsns) })
+	}
+}
+
 // TestPortableScriptsOnPostgres checks the answers in testdata/portable against their source.
 func TestPortableScriptsOnPostgres(t *testing.T) {
 	if *postgres == "" {

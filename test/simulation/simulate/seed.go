@@ -100,6 +100,9 @@ func drawDesign(seed uint64) design {
 		c.Switches = append(c.Switches, "table.no-key-locks")
 	}
 	c.TableLocks = seed%5 == 2 && !slices.Contains(seedsWithoutTableLocks, seed)
+	if seed%7 < 2 { // with no draw, which leaves the rest of each seed's design as it was
+		c.Switches = append(c.Switches, "table.never-plain")
+	}
 	c.Inverted = seed >= firstInvertedSeed && seed%3 != 0
 	drawn := design{hardware: h, Config: c}
 	if seed%10 == 6 || seed%10 == 8 { // which leaves those of seeds.txt as they were
