@@ -124,10 +124,12 @@ func (s *Session) judge(ctx context.Context, r *statementRun, outcome error) (re
 	if !r.autocommit || r.portal.sent || s.calls.noticed || !retryable(err, counted) || !s.canReturnTo(&r.before) {
 		return noRestart, err
 	}
-	if r.afterConflict = pgerr.Is(err, pgerr.SerializationFailure); !r.afterConflict {
+	r.afterConflict = pgerr.Is(err, pgerr.SerializationFailure)
+	if !r.afterConflict {
 		return restartDeadlock, nil
 	}
-	if r.conflicts++; r.conflicts >= minConflicts && time.Since(r.began) > maxRetryTime {
+	r.conflicts++
+	if r.conflicts >= minConflicts && time.Since(r.began) > maxRetryTime {
 		return noRestart, err
 	}
 	return restartConflict, nil
@@ -136,7 +138,8 @@ func (s *Session) judge(ctx context.Context, r *statementRun, outcome error) (re
 // undo readies a statement for its next attempt, as the table of restarts says.
 func (s *Session) undo(ctx context.Context, r *statementRun, why restart) {
 	b, rule := &s.block, restarts[why]
-	if r.from = rule.resumesAt; r.from == stepFirst {
+	r.from = rule.resumesAt
+	if r.from == stepFirst {
 		r.reruns, r.write = r.reruns+1, writeMark{}
 	}
 	switch rule.undoes {
