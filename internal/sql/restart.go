@@ -104,9 +104,11 @@ func (s *Session) markWrite(mark *writeMark) {
 	}
 }
 
-// mayWriteAgain reports whether the failure of a write is a reason for restartWrite.
-func (s *Session) mayWriteAgain(mark *writeMark, failure error) bool {
-	return (errors.Is(failure, table.ErrDependent) || errors.Is(failure, table.ErrIndexDropped)) && s.canReturnTo(&mark.session)
+// mayWriteAgain reports whether the failure of a write is a reason for restartWrite. It is none for a COPY FROM,
+// which has consumed its rows: only its copyLoader can supply them again.
+func (s *Session) mayWriteAgain(r *statementRun, failure error) bool {
+	isReason := errors.Is(failure, table.ErrDependent) || errors.Is(failure, table.ErrIndexDropped)
+	return isReason && r.until == stepAnswer && s.canReturnTo(&r.write.session)
 }
 
 // judge is given the outcome of an attempt to answer the client, since an error is an answer too. It returns why the

@@ -3,6 +3,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -96,6 +97,36 @@ func TestIndexesAndFunctionsChangeInOneVersion(t *testing.T) {
 	expectSound(t, conn, "by_letters", "by_number")
 	expect(t, conn, "SELECT count(*) FROM pg_indexes", fmt.Sprint(others+2))
 	conn.Do("DROP INDEX by_letters")
+}
+
+// An INSERT that has waited runs again by itself. A COPY in a block cannot, since it has not kept its rows.
+func TestACopyThatWaitsForASupersededIndexCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Release: formatFive})
+	c.Node(1).Connect().Do("CREATE TABLE t (name text); " + lettersIndex + "; " + insertJose)
+	swap := upgradeAndHold(c, "change.swapping")
+	conn := c.Node(1).Connect()
+	await(t, conn, followsUnicode, "t")
+	load := func() error { // a duplicate only in the old index
+		_, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader("Josü\n"), "COPY t FROM STDIN")
+		return err
+	}
+
+	waiting, outcome := c.Node(1).Point("table.awaiting-rebuild"), make(chan error, 1)
+	waiting.Hold()
+	conn.Do("BEGIN")
+	go func() { outcome <- load() }()
+	waiting.AwaitHeld()
+	waiting.Release()
+	swap()
+	if err := <-outcome; testcluster.Code(err) != pgerr.SerializationFailure {
+		t.Fatalf("the COPY that has waited ends with %v, want 40001", err)
+	}
+	conn.Do("ROLLBACK")
+	if err := load(); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, conn, "SELECT name FROM t ORDER BY name", "José Josü")
 }
 
 func TestAMigrationWhoseIndexesWaitOutlastsACrashOfEveryNode(t *testing.T) {
