@@ -35,7 +35,7 @@ func TestScripts(t *testing.T) {
 func TestScriptsOffThePlainPath(t *testing.T) {
 	t.Parallel()
 	dsns := testcluster.Start(t, testcluster.Options{Faults: []string{"table.never-plain"}}).DSNs()
-	for _, name := range []string{"cursors", "ddl", "foreign_keys", "function_scopes", "transaction", "write"} {
+	for _, name := range []string{"cursors", "ddl", "session", "transaction", "triggers", "write"} {
 		t.Run(name, func(t *testing.T) { runScripts(t, "testdata/portable/"+name, dsns) })
 	}
 }
