@@ -20,7 +20,7 @@ import (
 // The followers of a failed leader thus campaign at nearly the same moment. If each granted the other's
 // pre-vote, both would become candidates and vote for themselves, and that split vote would cost a whole
 // election timeout. So they agree on one: the one with the longer log or, if the logs are equal, the one
-// that the placement lists first. That also spreads a failed node's shards over its peers.
+// that the placement lists first. The balancer varies that order, to spread a failed node's shards.
 
 // maxContests bounds the pre-votes that a replica contests in one campaign, in case it cannot win itself.
 const maxContests = 3

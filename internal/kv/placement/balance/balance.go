@@ -4,12 +4,12 @@
 //
 // Invariants:
 //
-//   - An edit changes one replica of a shard, or only its preferred leader, and adds only a usable node.
+//   - An edit changes one replica of a shard, or only the order of its nodes, and adds only a usable node.
 //     A shard makes one move at a time, which is redirected if its target is lost.
 //   - Repair comes first: nothing is rebalanced while a repair is waiting.
 //   - It converges. While the nodes stay as they are, each edit lowers the first of these that it
 //     changes: the replicas to repair, the zones that shards lack, the sum of the squares of the nodes'
-//     replica counts, and that of their leader counts.
+//     replica counts, that of their leader counts, and that of the shards that each would inherit from each.
 //   - A node that is merely down changes nothing. It keeps its replicas and counts toward the mean, and
 //     its shards move only to be repaired.
 package balance
@@ -48,7 +48,7 @@ type Node struct {
 
 // An Assignment is a shard's desired placement, with the move toward it that may be under way.
 type Assignment struct {
-	Nodes    []base.NodeID // the preferred leader first
+	Nodes    []base.NodeID // the preferred leader first, and then its heir
 	Arriving []base.NodeID // those of them that may have no replica yet
 	Leaving  []base.NodeID // others, that may still have one
 }
@@ -74,6 +74,7 @@ func Plan(nodes []Node, assignments []Assignment, limits Limits) map[int]Assignm
 		p.spanZones()
 		p.balanceReplicas()
 		p.balanceLeaders()
+		p.spreadHeirs()
 	}
 	return p.edits
 }

@@ -49,8 +49,8 @@ func initialSets(nodes []Node, shards int) []set {
 		load[leader]++
 	}
 	for shard := range l {
-		// Ties go to the nodes after the leader, so that when a node fails its
-		// shards do not all fall to the same two.
+		// Ties go to the nodes after the leader, so that a pool's leaders have different followers.
+		// All of one leader's shards may get the same heir here, which Plan corrects.
 		i := shard % len(nodes)
 		pool, after := pools[i%len(pools)], i/len(pools)+1
 		l[shard] = l[shard].fill(slices.Concat(pool[after:], pool[:after]), load)
