@@ -23,6 +23,8 @@ type leaderHint struct {
 
 	turn  chan struct{} // holds a token while a request is looking
 	tries int           // since the leader was lost; guarded by turn
+
+	breaker breaker
 }
 
 // leaderHints has a hint for each shard. It grows when splits add shards.

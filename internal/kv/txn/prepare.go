@@ -112,7 +112,7 @@ func (db *DB) unpack(p *nodeBatch, results *shardapi.PrepareReplies, err error) 
 
 // prepare sends one participant its prepare, wherever its leader is.
 func (db *DB) prepare(ctx context.Context, one shardapi.PrepareRequests) *shardapi.PrepareReply {
-	replies, err := route(ctx, db, one[0].Shard, shardapi.PrepareMethod, &one, routeOptions{blocksOthers: len(one[0].Participants) > 0})
+	replies, err := route(ctx, db, one[0].Shard, shardapi.PrepareMethod, &one, routeOptions{blocksOthers: len(one[0].Participants) > 0, refusable: true})
 	if err != nil {
 		return failedPrepare(one[0].Shard, err)
 	}

@@ -106,7 +106,7 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 	for catchUpRounds := 0; catchUpRounds < maxCatchUpRounds; {
 		inParallel(shards, func(i int) {
 			req := &shardapi.ValidateRequest{Shard: live[i], Txn: t.id, Snapshot: t.snapshot, Reads: t.filtered}
-			replies[i], errs[i] = ask(ctx, t.db, req.Shard, shardapi.ValidateMethod, req)
+			replies[i], errs[i] = askForTxn(ctx, t.db, req.Shard, shardapi.ValidateMethod, req)
 		})
 		if err := cmp.Or(errs...); err == ErrRetired {
 			t.validated-- // the next attempt is refused, and has the new shards validate

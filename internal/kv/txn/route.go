@@ -80,8 +80,7 @@ func (db *DB) pause(ctx context.Context, s *retries, id base.ShardID) error {
 		s.began = time.Now()
 	}
 	if time.Since(s.began) > leaderTimeout && s.tries > freeTries {
-		return pgerr.New(pgerr.CannotConnectNow, "shard %d has no leader that can serve the request", id).
-			WithHint("Try again, or try another node.")
+		return errNoLeader(id)
 	}
 	if s.tries > freeTries {
 		async.Sleep(ctx, backoff(s.tries-freeTries, maxPause))
@@ -98,6 +97,7 @@ type routeOptions struct {
 	repeatable   bool // it may take effect twice
 	blocksOthers bool // others wait for it, so it fails with errLeaderless after blockingTimeout
 	evenRetired  bool // it asks for an attempt's result, which a shard still answers after it has been split
+	refusable    bool // a client is not kept waiting for a shard that is down: see breaker.go
 }
 
 var errLeaderless = errors.New("the shard has no leader for now")
@@ -113,6 +113,11 @@ var errUnsure = errors.New("the outcome of the call is not known")
 // ask sends a repeatable request to a shard's leader, wherever that is.
 func ask[Req, Rep any, P shardapi.Reply[Rep]](ctx context.Context, db *DB, id base.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
 	return route[Req, Rep, P](ctx, db, id, m, req, routeOptions{repeatable: true})
+}
+
+// askForTxn is ask for a step of a transaction.
+func askForTxn[Req, Rep any, P shardapi.Reply[Rep]](ctx context.Context, db *DB, id base.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
+	return route[Req, Rep, P](ctx, db, id, m, req, routeOptions{repeatable: true, refusable: true})
 }
 
 // route calls a shard's leader, following redirects. If the request is not repeatable,
@@ -143,7 +148,11 @@ func route[Req, Rep any, P shardapi.Reply[Rep]](ctx context.Context, db *DB, id 
 		if how.blocksOthers {
 			timeout = blockingTimeout
 		}
-		db.awaitLeader(ctx, id, s.began.Add(timeout))
+		if !how.refusable {
+			db.awaitLeader(ctx, id, s.began.Add(timeout))
+		} else if err := db.awaitLeaderUnlessDown(ctx, &s, id, s.began.Add(timeout)); err != nil {
+			return nil, err
+		}
 		onlyBusy := err == nil && P(reply).Redirection().Leader == node
 		if how.blocksOthers && !onlyBusy && time.Since(s.began) > timeout {
 			return nil, errLeaderless

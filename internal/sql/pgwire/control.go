@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
 )
 
 // finalWriteTimeout bounds the writes of a connection that is being ended.
@@ -42,7 +43,7 @@ func (a *control) begin() context.Context {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ctx == nil || a.ctx.Err() != nil {
-		a.ctx, a.cancel = context.WithCancelCause(context.Background())
+		a.ctx, a.cancel = context.WithCancelCause(txn.ForClient(context.Background()))
 	}
 	if a.fatal != nil {
 		a.cancel(a.fatal)
