@@ -19,6 +19,11 @@ It aimed at what has changed since `e213b35d`. The machine was overloaded, each 
 | I1, H1, C1, across rewrites | 18,000 reads with an exact oracle | Held |
 | E5 | | **Broken,** as in `e213b35d` |
 
+The check was repeated on fresh seeds once blocks locked columns: the first row with 32,000 operations, and transcripts, the timeline and sequences with 3,018 transactions. All held.
+So did D4, in 20 kinds of migration without faults, and in 146 blocks under faults that discarded a column or a table and made it again. No write that began after the discarding statement was lost.
+
+Of 75 reproductions of earlier lost data and wrong answers, 64 were run, and 62 passed. One lacked the program `etcd`. The other shows the limit of former members of etcd on old disks, as in `e213b35d`.
+
 **E5** says that a snapshot which only reads never gets 40001. It does, after another's `TRUNCATE`, or `ALTER COLUMN ... TYPE ... USING` of a column that it has read. That is on purpose, since the alternative
 is to show it other rows, but the promise does not say so. PostgreSQL makes the DDL wait.
 
