@@ -846,6 +846,7 @@ This page is generated. [README.md](README.md) says how.
 | [3353](3353-a-past-reader-saw-moved-rows-twice.md) | A reader of past definitions saw moved rows twice | current |
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
+| [4500](4500-a-check-of-the-feed-and-of-panics.md) | An independent check of transcripts, panics and advisory locks | current |
 
 ## Backups, restores and undo
 
@@ -1074,6 +1075,7 @@ This page is generated. [README.md](README.md) says how.
 | [2003](2003-failure-at-peak.md) | Count a peer's separate stalls, and hand no shard to a node that still holds it | current. It adds to [281](281-peers-judge-a-slow-node.md) |
 | [2181](2181-a-split-moves-files.md) | A split gives its children files | current. It changes how [420](420-split-by-copying-into-new-shards.md) copies the snapshot |
 | [2182](2182-an-edit-of-the-map-says-what-it-wrote.md) | An edit of the shard map says what it wrote, and a node starts from one key | current. It closes what [122](122-shard-map-tree.md) left |
+| [4640](4640-spread-a-nodes-heirs.md) | A failed node's shards go to several heirs | current |
 
 ### Bugs that independent checks found
 
@@ -1189,6 +1191,7 @@ This page is generated. [README.md](README.md) says how.
 | [2102](2102-short-scans-and-probes.md) | Rehearse probes, and answer short ranges from the row cache | current |
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
+| [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
 
 ## Overload and memory
 
@@ -1211,6 +1214,7 @@ This page is generated. [README.md](README.md) says how.
 | [2278](2278-an-idle-node-outgrew-its-small-pages.md) | An idle node outgrew its small pages | current |
 | [2311](2311-a-wide-commit-waits-for-a-compaction.md) | A wide commit waits for a compaction | current |
 | [4202](4202-contain-a-panic-by-where-it-arises.md) | Contain a panic by where it arises | current |
+| [4641](4641-a-breaker-for-each-shard.md) | A gateway refuses at once for a shard that is known to be down | current |
 
 ### Bugs that independent checks found
 
