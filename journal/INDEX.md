@@ -1381,6 +1381,7 @@ This page is generated. [README.md](README.md) says how.
 | [3500](3500-a-test-queued-for-a-second-turn.md) | A test queued for a second turn | current |
 | [3507](3507-verdicts-on-the-last-changed-tests.md) | Verdicts on the last changed tests | current |
 | [3570](3570-a-check-of-tests-that-could-fail-by-chance.md) | A check of the latest tests, and three that could fail by chance | current |
+| [4003](4003-the-first-whole-run-of-the-shorter-ci.md) | The first whole run of the shorter CI | current |
 | [4050](4050-the-race-detector-takes-a-third.md) | The race detector takes a third of the cluster tests | current |
 | [4051](4051-a-clock-for-limits-and-a-count-of-elections.md) | A clock for a test's limits, and a count of elections | current |
 | [4580](4580-a-check-of-the-promises-and-of-ci.md) | A check of the promises, and of the shorter CI | current |

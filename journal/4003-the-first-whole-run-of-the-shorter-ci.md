@@ -1,0 +1,34 @@
+# The first whole run of the shorter CI
+
+Status: current.
+Subject: Fault tests and the checker.
+
+[4050](4050-the-race-detector-takes-a-third.md) estimated 22 minutes. The first whole run, of `47e96331`, took 40, and failed in one test.
+It is no clean measurement: the VM's host took 13% of the CPU, and 40% for minutes on end, and other tests used about six cores during the first half.
+
+| Step | From, s | Took, s | CPU-s |
+|---|--:|--:|--:|
+| `go test ./...`, beside the linters and the compiler | 2 | 296 | 1,943 + 1,522 |
+| Unit tests, beside the simulation and the clients | 299 | 268 | 894 + 5,660 |
+| Unit tests with the race detector | 567 | 378 | 1,788 |
+| Cluster tests, beside acceptance and sqllogictest | 945 | 1,472 | 24,748 + 1,151 |
+
+**A wrong guess.** The estimate scaled only the cluster tests. But they began after 16 minutes, and during the unit tests a third of the cores were idle. Those two steps follow each other, five packages
+at a time, and the second first compiles its tests. The next things to try are to compile those beside the quick tier, and to start the plain cluster tests once the plain unit tests have ended.
+Five tests take a sixth of the plain cluster tests' CPU: both `TestScripts`, `TestEveryKindOfDDLBesideEveryKindOfJob`, `TestSeeds` and `TestAWriteComesBeforeABlockOrAfterIt`.
+
+## The failure, which is traced and not fixed
+
+`TestAnIdleNodeIsSmall` found a node just over its limit of 100 MB.
+
+| A node's resident memory, MB | All | Of files |
+|---|--:|--:|
+| `e213b35d` in that test, 18 nodes | 88 to 96 | 64 |
+| `47e96331` in that test, 15 nodes | 90 to 100 | 65 |
+| `e213b35d` from a copy of its binary, 18 nodes | 75 to 83 | 52 to 54 |
+| `47e96331` from a copy, 18 nodes | 76 to 87 | 52 to 55 |
+
+So there are two causes. The node has grown by about 3 MB: 1.7 in the binary, of which AWS's readers of profiles are a part, and about 1 in the live heap. And a binary that the linker has just written is mapped almost
+whole, which adds some 12 MB that a copy of it does not show. Our guess is that the page cache then holds it in large pieces. The garbage after a start varies by 10 MB, and the limit is now within that.
+
+To run the test on a copy would pass, and would allow a node 12 MB more than before. That is an easing, so the node should shrink: by lazy tables in place of the 5.7 MB that packages allocate at their start, or by a smaller binary.
