@@ -14,10 +14,10 @@ It is no clean measurement: the VM's host took 13% of the CPU, and 40% for minut
 | Cluster tests, beside acceptance and sqllogictest | 945 | 1,472 | 24,748 + 1,151 |
 
 **A wrong guess.** The estimate scaled only the cluster tests. But they began after 16 minutes, and during the unit tests a third of the cores were idle. Those two steps follow each other, five packages
-at a time, and the second first compiles its tests. The next things to try are to compile those beside the quick tier, and to start the plain cluster tests once the plain unit tests have ended.
+at a time, and the second first compiles its tests. Now those are compiled beside the quick tier, and the two steps run side by side.
 Five tests take a sixth of the plain cluster tests' CPU: both `TestScripts`, `TestEveryKindOfDDLBesideEveryKindOfJob`, `TestSeeds` and `TestAWriteComesBeforeABlockOrAfterIt`.
 
-## The failure, which is traced and not fixed
+## The failure
 
 `TestAnIdleNodeIsSmall` found a node just over its limit of 100 MB.
 
@@ -31,4 +31,13 @@ Five tests take a sixth of the plain cluster tests' CPU: both `TestScripts`, `Te
 So there are two causes. The node has grown by about 3 MB: 1.7 in the binary, of which AWS's readers of profiles are a part, and about 1 in the live heap. And a binary that the linker has just written is mapped almost
 whole, which adds some 12 MB that a copy of it does not show. Our guess is that the page cache then holds it in large pieces. The garbage after a start varies by 10 MB, and the limit is now within that.
 
-To run the test on a copy would pass, and would allow a node 12 MB more than before. That is an easing, so the node should shrink: by lazy tables in place of the 5.7 MB that packages allocate at their start, or by a smaller binary.
+To run the test on a copy would pass, and would allow a node 12 MB more than before. That is an easing, so the node had to shrink.
+
+**A wrong guess:** that the 5.7 MB which packages allocate at their start were the place to look. A heap profile showed two other causes.
+
+- The loop that spaces collections took everything after the first 1.2 s for traffic. A start lasts longer, and allocates 70 MB, half of that in `expr.Machine`. So the heap's goal rose to between 160 and 230 MB,
+  and the live objects lay scattered among the garbage. The loop now begins when the node has started.
+- The cache of outcomes was one array of 4 MB. It now grows by pages of 32 KB.
+
+With both, 24 nodes in that test took 89 to 93 MB. They were not measured apart. We did not unmap the program's pages after the start: that would lower the figure, and free no memory.
+Nor can the linker drop unused methods, since gRPC and cobra link `text/template`.

@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,7 +113,7 @@ func runNode(ctx context.Context, config node.Config) error {
 		slog.Warn("a crash in the embedded etcd will end the node", "error", err)
 	}
 	config.WorkerCommand = []string{os.Args[0], workerName}
-	config.Started = debug.FreeOSMemory // or an idle node would keep the garbage of its start
+	config.Started = func() { tuning.Started(ctx, config.HeapLimit()) }
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
 		return err

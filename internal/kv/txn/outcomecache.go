@@ -8,7 +8,8 @@ import (
 )
 
 // maxCachedOutcomes covers an election at tens of thousands of commits a second, in 4 MB.
-const maxCachedOutcomes = 1 << 17
+// The cache allocates them by the page, so that an idle node stays small.
+const maxCachedOutcomes, outcomesPerPage = 1 << 17, 1 << 10
 
 // An outcomeCache holds the outcomes of the latest multi-shard attempts that this node
 // has decided, as their gateway or their recovery coordinator. Losing one costs only time.
@@ -18,8 +19,8 @@ const maxCachedOutcomes = 1 << 17
 // have been lost in the same failure. So the successor asks the gateway's cache first.
 type outcomeCache struct {
 	mu       sync.Mutex
-	searches map[shardapi.ID]*outcomeSearch   // for wide attempts that are being decided
-	slots    [maxCachedOutcomes]cachedOutcome // by the attempt's sequence number
+	searches map[shardapi.ID]*outcomeSearch // for wide attempts that are being decided
+	pages    [maxCachedOutcomes / outcomesPerPage]*[outcomesPerPage]cachedOutcome
 }
 
 // A cachedOutcome is an attempt's ID and outcome, packed into 32 bytes.
@@ -37,10 +38,19 @@ type outcomeSearch struct {
 	outcome shardapi.PrepareResult // set before reached is closed; it may be Unknown
 }
 
+// slot returns the place of an attempt's outcome, which its sequence number chooses. The caller holds mu.
+func (c *outcomeCache) slot(id shardapi.ID) *cachedOutcome {
+	page := &c.pages[id.Sequence%maxCachedOutcomes/outcomesPerPage]
+	if *page == nil {
+		*page = new([outcomesPerPage]cachedOutcome)
+	}
+	return &(*page)[id.Sequence%outcomesPerPage]
+}
+
 func (c *outcomeCache) add(id shardapi.ID, outcome shardapi.PrepareResult) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.slots[id.Sequence%maxCachedOutcomes] = cachedOutcome{id.Time, outcome.Time, id.Sequence, id.Gateway, outcome.Status}
+	*c.slot(id) = cachedOutcome{id.Time, outcome.Time, id.Sequence, id.Gateway, outcome.Status}
 }
 
 // find returns an attempt's outcome, which is Unknown if it is not cached.
@@ -51,7 +61,7 @@ func (c *outcomeCache) find(id shardapi.ID) shardapi.PrepareResult {
 }
 
 func (c *outcomeCache) findLocked(id shardapi.ID) shardapi.PrepareResult {
-	slot := c.slots[id.Sequence%maxCachedOutcomes]
+	slot := c.slot(id)
 	if id != (shardapi.ID{Time: slot.began, Gateway: slot.gateway, Sequence: slot.sequence}) {
 		return shardapi.PrepareResult{}
 	}
