@@ -14,7 +14,7 @@ It is no clean measurement: the VM's host took 13% of the CPU, and 40% for minut
 | Cluster tests, beside acceptance and sqllogictest | 945 | 1,472 | 24,748 + 1,151 |
 
 **A wrong guess.** The estimate scaled only the cluster tests. But they began after 16 minutes, and during the unit tests a third of the cores were idle. Those two steps follow each other, five packages
-at a time, and the second first compiles its tests. Now those are compiled beside the quick tier, and the two steps run side by side.
+at a time, and the second first compiles its tests. Now those are compiled beside the quick tier. Running the two steps side by side gained nothing: 606 s for 646, with 20% of the CPU stolen.
 Five tests take a sixth of the plain cluster tests' CPU: both `TestScripts`, `TestEveryKindOfDDLBesideEveryKindOfJob`, `TestSeeds` and `TestAWriteComesBeforeABlockOrAfterIt`.
 
 ## The failure
@@ -41,3 +41,10 @@ To run the test on a copy would pass, and would allow a node 12 MB more than bef
 
 With both, 24 nodes in that test took 89 to 93 MB. They were not measured apart. We did not unmap the program's pages after the start: that would lower the figure, and free no memory.
 Nor can the linker drop unused methods, since gRPC and cobra link `text/template`.
+
+## The second run's failure
+
+The unit tests of `control/member` ended under the race detector with no message. They had panicked just after another test had passed, `go test` gave the panic to that test, and our report
+left out the output of tests that pass. It now shows it. Twelve copies of the package at once brought the panic back in five: a write to a lone member had timed out after etcd's 6 s.
+**A wrong guess:** that too many bytes were under way at once. With those bounded, another test of the package ran out of time in one copy of ten. The package takes one turn, as for one core,
+and ran 20 busy tests at once. It now runs six at a time, with every timeout as it was.

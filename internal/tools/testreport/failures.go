@@ -18,6 +18,7 @@ const (
 
 var (
 	messageStart = regexp.MustCompile(`^( +\w+\.go:\d+: |panic: |fatal error: |WARNING: DATA RACE|\*\*\* Test killed|FAIL\t|testrun: )`)
+	crashStart   = regexp.MustCompile(`(?m)^(panic: |fatal error: )`)
 	nodeLog      = regexp.MustCompile(`: the end of .*log:$`)
 )
 
@@ -26,7 +27,7 @@ func (r *reporter) printFailures(out io.Writer) {
 	explained := map[string]bool{}
 	// A package comes before its tests, and a test before its subtests.
 	for _, t := range slices.Backward(r.tests) {
-		if t.result == "pass" || t.result == "skip" {
+		if (t.result == "pass" || t.result == "skip") && !(r.failed && t.crashed()) {
 			continue
 		}
 		messages := ownMessages(t.output.String())

@@ -118,10 +118,14 @@ func (r *reporter) add(e event) {
 	}
 }
 
-// printPackage includes the tests that never ended, since one of them has the output of a panic.
+// crashed says whether the test's output has the last words of its process.
+// "go test" gives those to the test that it has named last, even if that has passed.
+func (t *test) crashed() bool { return crashStart.MatchString(t.output.String()) }
+
+// printPackage includes the tests that never ended, since one of them may have caused a crash.
 func (r *reporter) printPackage(p *test) {
 	for _, t := range r.tests {
-		if t.pkg == p.pkg && t != p && p.result == "fail" && (t.result == "fail" || t.result == "") {
+		if t.pkg == p.pkg && t != p && p.result == "fail" && (t.result == "fail" || t.result == "" || t.crashed()) {
 			fmt.Fprint(r.out, t.output.String())
 		}
 	}

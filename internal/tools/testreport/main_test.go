@@ -49,6 +49,10 @@ func TestReport(t *testing.T) {
 			events: []event{at(0, "run", "TestA", ""), at(2, "pass", "TestA", ""), at(2, "output", "TestA", "CPU time: 3.500000 s\n")},
 		},
 		{name: "a test that never ends", events: []event{at(0, "output", "TestA", "panic: timed out\n")}, end: failed, want: "panic: timed out\n"},
+		{
+			name: "a crash just after a pass", end: failed, want: "panic: elsewhere\n",
+			events: []event{at(0, "output", "TestA", "--- PASS: TestA (0s)\n"), at(0, "output", "TestA", "panic: elsewhere\n"), at(0, "pass", "TestA", "")},
+		},
 		{name: "a build fails", events: []event{{Action: "build-output", Output: "undefined: x\n"}}, end: failed, want: "undefined: x\n"},
 		{name: "the quick tier skips a long test", events: skip, end: ok, passes: true, want: "1 skipped"},
 		{name: "the long tier skips a long test", events: skip, end: ok, long: true, want: "--- FAIL: TestA "},
