@@ -152,6 +152,12 @@ func (v *variables) IsListed(ctx context.Context, database, table catalog.TableI
 	return slices.ContainsFunc(all, func(p feed.Publication) bool { return slices.Contains(p.Tables, table) }), err
 }
 
+// IsDivided implements ddl.PublishingSession.
+func (v *variables) IsDivided(ctx context.Context, schema *catalog.Schema, t *catalog.Table) (bool, error) {
+	all, err := v.block.engine.Feed.PublicationsOf(ctx, schema, t)
+	return slices.ContainsFunc(all, func(p feed.Publication) bool { return p.Parts > 1 }), err
+}
+
 // A publicationEdit is what one of a block's statements does to one publication.
 type publicationEdit struct {
 	*replication.Edit

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"ledgerline/internal/base/pgerr"
 )
 
 func TestThePartsOfAFeedShareTheRowsOfARefill(t *testing.T) {
@@ -34,4 +36,31 @@ func TestThePartsOfAFeedShareTheRowsOfARefill(t *testing.T) {
 			t.Errorf("%s: the parts have %v, and the table %v", step, got, want)
 		}
 	}
+}
+
+func TestNoRowMovesBetweenTheParts(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE keyless (id int); INSERT INTO t VALUES (1, 2)")
+	part := subscribe(t, conn, "part", "FOR TABLE t, keyless WITH (part = '0/2')")
+	const rekey = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (v)"
+	for _, moves := range []string{
+		rekey, "BEGIN; " + rekey + "; COMMIT", "ALTER TABLE t DROP CONSTRAINT t_pkey", "ALTER TABLE t ALTER id TYPE text", "ALTER TABLE keyless ADD PRIMARY KEY (id)",
+	} {
+		conn.Fails(pgerr.NotInPrerequisiteState, moves)
+		conn.Do("ROLLBACK")
+	}
+	conn.Do("ALTER TABLE t ALTER id TYPE bigint USING id + 1")
+	part.start(n)
+	part.catchUp(conn, func([]change) {})
+
+	late := subscribe(t, conn, "late", "WITH (part = '1/2')")
+	conn.Do("ALTER PUBLICATION part DROP TABLE t")
+	conn.Do(rekey)
+	conn.Do("ALTER PUBLICATION late ADD TABLE t")
+	late.start(n)
+	late.expectFailure(pgerr.NotInPrerequisiteState)
+	conn.Do("ALTER PUBLICATION late DROP TABLE t")
+	late.start(n)
+	late.catchUp(conn, func(changes []change) { t.Errorf("it gets %v", changes) })
 }

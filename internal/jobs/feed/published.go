@@ -53,14 +53,20 @@ func (s *Service) WatchPublications(ctx context.Context) {
 
 // Publishes implements table.Publications.
 func (s *Service) Publishes(ctx context.Context, schema *catalog.Schema, t *catalog.Table) (bool, error) {
-	if !isBackedUp(schema, t) || schema.DatabaseOf(t.Namespace) == nil {
-		return false, nil
-	}
-	all, err := s.publicationsOf(ctx, schema.DatabaseOf(t.Namespace))
-	return slices.ContainsFunc(all, func(p Publication) bool { return p.Has(schema, t) }), err
+	having, err := s.PublicationsOf(ctx, schema, t)
+	return len(having) > 0, err
 }
 
-func (s *Service) publicationsOf(ctx context.Context, database *catalog.Table) (selection, error) {
+// PublicationsOf returns those that have a table, by the node's copy.
+func (s *Service) PublicationsOf(ctx context.Context, schema *catalog.Schema, t *catalog.Table) ([]Publication, error) {
+	if !isBackedUp(schema, t) || schema.DatabaseOf(t.Namespace) == nil {
+		return nil, nil
+	}
+	all, err := s.publicationsIn(ctx, schema.DatabaseOf(t.Namespace))
+	return slices.DeleteFunc(slices.Clone(all), func(p Publication) bool { return !p.Has(schema, t) }), err
+}
+
+func (s *Service) publicationsIn(ctx context.Context, database *catalog.Table) (selection, error) {
 	k := &s.known
 	k.mu.Lock()
 	known, found := k.byDatabase[database.ID]

@@ -66,6 +66,11 @@ func (p *period) addTruncation(in step, tables []Relation) error {
 // noteReplaced decides what is sent of one table of following.
 func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog.Table) error {
 	operations, old, needs := p.selected.operationsOn(following, t), p.past.TableByID(t.ID), p.past.Needs[t.ID]
+	if operations != 0 && old != nil {
+		if err := p.checkParts(p.through, old, t); err != nil {
+			return err
+		}
+	}
 	if old != nil && old.FullName() != t.FullName() { // the transaction's rows for the table that has taken the name have been sent
 		old = old.Clone()
 		old.Namespace, old.Name = t.Namespace, t.Name
@@ -96,6 +101,16 @@ func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog
 			WithHint("Publish insert, update and delete until it has passed. All the table's rows are then sent again.")
 	}
 	return nil
+}
+
+// checkParts stops a divided feed where a table's rows move between parts. One part's deletion of a row could otherwise reach
+// a copy after another's insertion. ALTER TABLE refuses to move them, but a publication also holds for what came before it.
+func (p *period) checkParts(at base.Timestamp, was, is *catalog.Table) error {
+	if p.selected[0].Parts <= 1 || at <= p.start || is.PlacesRowsLike(was) {
+		return nil
+	}
+	return pgerr.New(pgerr.NotInPrerequisiteState, "cannot publish a part of table %q across a change of its primary key", is.Name).
+		WithHint("Leave the table out of the publication until that has passed. Then copy it again.")
 }
 
 // divideTruncated finds the tables for whose truncation deletions must stand. A subscriber cannot truncate a table without

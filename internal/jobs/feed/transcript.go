@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -59,6 +60,9 @@ func (p *period) gatherHeaders(ctx context.Context) error {
 		p.bytes += len(c.After)
 		aliases := p.define(header.Definitions)
 		p.aliases[transcriptID{c.Time, key.Transcript}] = aliases
+		if err := p.checkDefinitions(c.Time, aliases); err != nil {
+			return err
+		}
 		for _, r := range header.Replacements {
 			more, err := p.addReplacement(step{c.Time, key.Transcript, r.Step}, r, aliases)
 			snapshots = append(snapshots, more...)
@@ -91,6 +95,18 @@ func (p *period) define(definitions []catalog.Excerpt) []base.IndexID {
 		p.addKeys(alias, nil)
 	}
 	return aliases
+}
+
+// checkDefinitions is checkParts for the definitions that a table has had within one transaction.
+func (p *period) checkDefinitions(at base.Timestamp, aliases []base.IndexID) (err error) {
+	last := map[catalog.TableID]*catalog.Table{}
+	for _, alias := range aliases {
+		if t, isPublished := p.tables[alias]; isPublished && err == nil {
+			err = p.checkParts(at, cmp.Or(last[t.ID], t.Table.Table), t.Table.Table)
+			last[t.ID] = t.Table.Table
+		}
+	}
+	return err
 }
 
 // addReplacement does for a transcript what gatherReplaced does for the catalog's history. It returns the rows to gather.

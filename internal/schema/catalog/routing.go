@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
 )
 
 // A HeavyValue is a routing value with too many entries for one shard. They are
@@ -132,4 +133,20 @@ func splitList(list string) []string {
 		}
 	}
 	return append(items, strings.TrimSpace(list[start:]))
+}
+
+// PlacesRowsLike reports whether two definitions of a table give a primary key that is spelled alike the same hash.
+// It does so for two that have no primary key.
+func (t *Table) PlacesRowsLike(other *Table) bool {
+	a, b := t.Primary(), other.Primary()
+	if !a.Constraint || !b.Constraint {
+		return a.Constraint == b.Constraint
+	}
+	isText := func(t datum.Type) bool { return t.Is(datum.Text) || t.Is(datum.Varchar) }
+	storedAlike := func(i, j int) bool {
+		x, y := t.Columns[i].Type, other.Columns[j].Type
+		return i == j && (x.OID() == y.OID() || x.IsInteger() && y.IsInteger() || isText(x) && isText(y))
+	}
+	return slices.EqualFunc(a.Columns(), b.Columns(), storedAlike) &&
+		slices.Equal(a.Routing, b.Routing) && slices.Equal(a.Heavy, b.Heavy) && a.BucketWidth == b.BucketWidth
 }

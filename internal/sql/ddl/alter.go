@@ -54,6 +54,9 @@ func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 	if err == nil {
 		err = checkKind(t, pg.ObjectType_OBJECT_TABLE)
 	}
+	if pgerr.Is(err, pgerr.WrongObjectType) { // PostgreSQL has subcommands for every kind of relation
+		err = pgerr.From(err).AsOurLimit()
+	}
 	if err != nil {
 		return c.skipIf(s.MissingOk, pgerr.UndefinedTable, err)
 	}
@@ -289,6 +292,9 @@ func (a *alterer) finish() error {
 	}
 	alteration := &catalog.Alteration{Target: t, Conversions: a.conversions}
 	if err := a.numberIndexes(alteration); err != nil {
+		return err
+	}
+	if err := a.checkParts(); err != nil {
 		return err
 	}
 	if alteration.Rewrites(a.old) {
