@@ -47,6 +47,13 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"date '1999.032'":             "1999-02-01",
 		"date 'Weds Sept 8 1999'":     "1999-09-08",
 
+		"'-0x1A'::float8": "-26",
+		"'0x'::float8":    "22P02",
+		"set_config('lock_timeout', '0x10', true)":                          "16ms",
+		"set_config('lock_timeout', '010 s', true)":                         "8s",
+		"set_config('lock_timeout', '08', true)":                            "22023",
+		"timestamptz '2024-01-01 00:00Z' AT TIME ZONE 'posix/Europe/Paris'": "2024-01-01 01:00:00",
+
 		"lower(1)":                      "42883",
 		"hash_password('a')":            "42883",
 		"to_tsvector('klingon', 'a')":   "42704",
@@ -74,9 +81,14 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"SET default_text_search_config = german", "PERFORM has_column_privilege('pg_stat_activity', 'backend_xid', 'select')",
 		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION unique_key_recheck()",
 		"CREATE INDEX ON item (id oid_ops)", "CREATE INDEX ON item (bits bit_ops)", "CREATE TABLE moods (m _mood)",
+		"DECLARE x item.ctid%TYPE; BEGIN END", "CREATE FUNCTION f(item.ctid%TYPE) RETURNS int LANGUAGE sql RETURN 1", "SET timezone = 'right/UTC'",
 		"SET lc_time = 'C.utf8'", "GRANT USAGE ON SCHEMA information_schema TO PUBLIC",
 	} {
 		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
+	}
+	conn.Do("CREATE VIEW items AS SELECT * FROM item")
+	for _, statement := range []string{"COMMENT ON TYPE item IS 'a'", "ALTER TABLE items ALTER id SET DEFAULT 1"} {
+		conn.Fails(pgerr.WrongObjectType, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
 	}
 	conn.Do("DROP FUNCTION IF EXISTS gcd(int, int)")
 	conn.Do("SET lc_monetary = 'C'; COMMENT ON EXTENSION plpgsql IS NULL")

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
@@ -231,7 +232,7 @@ func (c *Context) signatureType(n *pg.TypeName) (catalog.RoutineType, error) {
 		table := cmp.Or(c.Schema().ObjectByID(t.Row), new(catalog.Table))
 		slot, found := table.Column(column)
 		if !found {
-			return t, pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", column, table.Name)
+			return t, pgnames.SystemColumn.Missing(column, pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", column, table.Name))
 		}
 		t = catalog.RoutineType{Scalar: &table.Columns[slot].Type}
 	}

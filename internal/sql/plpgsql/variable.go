@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
@@ -105,7 +106,7 @@ func (f *frame) typeOf(d *declaration) (Type, error) {
 	} else if at >= 0 {
 		return Type{Scalar: row.Fields[at].Type, Collation: row.Fields[at].Collation}, nil
 	}
-	return Type{}, bind.ErrNoField(names[last-1], names[last])
+	return Type{}, pgnames.SystemColumn.Missing(names[last], pgerr.From(bind.ErrNoField(names[last-1], names[last])))
 }
 
 // table returns the table or the composite type whose rows are of this type, or 0.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -185,12 +186,22 @@ var (
 	kilobytes    = []unit{{"TB", 1 << 30}, {"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}, {"B", 1.0 / (1 << 10)}, {"", 1}}
 )
 
+// amountForm has an integer as C spells it, which may be octal or hexadecimal, or else a real number; and then a unit.
+var amountForm = regexp.MustCompile(`^\s*(?:([+-]?(?:0[xX][[:xdigit:]]+|\d+))|([+-]?[\d.]+(?:[eE][+-]?\d+)?))\s*([[:alpha:]]*)\s*$`)
+
 // parseAmount reads a number with a unit. It also returns it as SHOW gives it, in the largest unit that divides it.
 func parseAmount(value string, units []unit, least float64) (_ int64, shown string, _ error) {
-	value = strings.TrimSpace(value)
-	digits := strings.TrimRightFunc(value, unicode.IsLetter)
-	amount, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
-	given := slices.IndexFunc(units, func(u unit) bool { return u.name == value[len(digits):] })
+	m := amountForm.FindStringSubmatch(value)
+	if m == nil {
+		return 0, "", errInvalid
+	}
+	amount, err := strconv.ParseFloat(m[2], 64)
+	if m[1] != "" {
+		var whole int64
+		whole, err = strconv.ParseInt(m[1], 0, 64)
+		amount = float64(whole)
+	}
+	given := slices.IndexFunc(units, func(u unit) bool { return u.name == m[3] })
 	if err != nil || given < 0 {
 		return 0, "", errInvalid
 	}
@@ -281,11 +292,11 @@ func searchConfig(_ *Values, value string) (string, error) {
 }
 
 func fraction(_ *Values, value string) (string, error) {
-	number, err := strconv.ParseFloat(strings.TrimSpace(value), 64)
-	if err != nil || !(0 <= number && number <= 1) {
+	number, err := datum.ParseText(datum.Float8.Type(), value, nil)
+	if err != nil || !(0 <= number.Float() && number.Float() <= 1) {
 		return "", errInvalid
 	}
-	return strconv.FormatFloat(number, 'g', -1, 64), nil
+	return strconv.FormatFloat(number.Float(), 'g', -1, 64), nil
 }
 
 func timeZone(v *Values, value string) (_ string, err error) {

@@ -165,6 +165,9 @@ func parseFloat(k Kind, text string) (Datum, error) {
 	if strings.EqualFold(trimmed, "-nan") || strings.EqualFold(trimmed, "+nan") { // as C prints it
 		trimmed = "nan"
 	}
+	if strings.ContainsAny(trimmed, "xX") && !strings.ContainsAny(trimmed, "pP") { // C needs no exponent in hexadecimal
+		trimmed += "p0"
+	}
 	f, err := strconv.ParseFloat(trimmed, 8*int(kinds[k].size))
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(trimmed, "_") {
 		return Null, syntaxError(k, text)

@@ -64,12 +64,18 @@ func offsetZone(secondsEast float64) (*time.Location, error) {
 	return findZone(fmt.Sprintf("<+%s>-%[1]s", clock))
 }
 
+// machineZone matches the further files that PostgreSQL may find in its machine's tz database.
+var machineZone = regexp.MustCompile(`(?i)^(right/.*|localtime|posixrules)$`)
+
 func findZone(name string) (*time.Location, error) {
 	if strings.EqualFold(name, "UTC") {
 		return time.UTC, nil
 	}
-	if load := zoneDatabase()[strings.ToLower(name)]; load != nil {
+	if load := zoneDatabase()[strings.TrimPrefix(strings.ToLower(name), "posix/")]; load != nil {
 		return load()
+	}
+	if machineZone.MatchString(name) {
+		return nil, pgerr.Unsupported("the time zone %s", name)
 	}
 	if zone := posixZone(name); zone != nil {
 		return zone, nil
