@@ -847,6 +847,7 @@ This page is generated. [README.md](README.md) says how.
 | [3511](3511-an-old-row-lacked-a-dropped-column.md) | A subscriber skipped an update whose old row lacked a dropped column | current |
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [4500](4500-a-check-of-the-feed-and-of-panics.md) | An independent check of transcripts, panics and advisory locks | current |
+| [5040](5040-no-row-moves-between-the-parts-of-a-feed.md) | No row moves between the parts of a feed | current |
 
 ## Backups, restores and undo
 
