@@ -113,6 +113,7 @@
 //     notice
 //   - table.skip-indexes, backfill.lose-entry: index maintenance by writes, or one entry of each shard in a build
 //   - shard.no-pin: the pin that keeps history and tombstones during a build
+//   - sql.no-snapshot-wait: the wait until a snapshot that outlasts its statement has passed
 //   - txn.no-commit-wait: the wait until a commit's timestamp has passed
 //   - shard.no-leader-lease: the leader's read lease
 //   - disk.trust-cache: writing the end of each log again at a start; the loss shows after disk.fail-sync
