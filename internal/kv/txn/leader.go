@@ -25,24 +25,31 @@ type leaderHint struct {
 	tries int           // since the leader was lost; guarded by turn
 
 	breaker breaker
+	calls   openCalls
 }
 
 // leaderHints has a hint for each shard. It grows when splits add shards.
 type leaderHints struct {
 	growing sync.Mutex
 	byShard atomic.Pointer[[]*leaderHint]
+	period  atomic.Uint32 // counts those of watchForSuccessors
+}
+
+// all returns the hints so far, by shard.
+func (h *leaderHints) all() []*leaderHint {
+	if hints := h.byShard.Load(); hints != nil {
+		return *hints
+	}
+	return nil
 }
 
 func (h *leaderHints) of(id base.ShardID) *leaderHint {
-	if hints := h.byShard.Load(); hints != nil && int(id) < len(*hints) {
-		return (*hints)[id]
+	if hints := h.all(); int(id) < len(hints) {
+		return hints[id]
 	}
 	h.growing.Lock()
 	defer h.growing.Unlock()
-	var hints []*leaderHint
-	if old := h.byShard.Load(); old != nil {
-		hints = *old
-	}
+	hints := h.all()
 	for len(hints) <= int(id) {
 		hints = append(hints, &leaderHint{turn: make(chan struct{}, 1)})
 	}

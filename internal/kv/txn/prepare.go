@@ -83,7 +83,11 @@ func (db *DB) prepareByNode(ctx context.Context, requests []shardapi.PrepareRequ
 	if own := slices.IndexFunc(batches, func(p nodeBatch) bool { return p.node == db.transport.Self() }); own >= 0 {
 		batches[own], batches[last] = batches[last], batches[own]
 	}
+	open := make([]leaderCall, 0, 8)
 	for i := range batches {
+		for j := range batches[i].prepares {
+			open = append(open, db.beginCall(batches[i].prepares[j].Shard))
+		}
 		if i == last {
 			fault.Reach("txn.between-prepares")
 		}
@@ -91,6 +95,10 @@ func (db *DB) prepareByNode(ctx context.Context, requests []shardapi.PrepareRequ
 	}
 	for i := last; i >= 0; i-- {
 		results, err := batches[i].call.Wait(ctx)
+		for range batches[i].prepares {
+			open[len(open)-1].end(ctx, err)
+			open = open[:len(open)-1]
+		}
 		db.unpack(&batches[i], results, err)
 	}
 }

@@ -50,9 +50,10 @@ func (db *DB) Recover(ctx context.Context) {
 	r.delegations.SetLimit(maxDelegations)
 	defer r.delegations.Wait()
 	defer db.stopCoordinating()
-	var leaderChanges sync.WaitGroup
-	defer leaderChanges.Wait()
-	leaderChanges.Go(func() { r.followLeaderChanges(ctx) })
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	watchers.Go(func() { r.followLeaderChanges(ctx) })
+	watchers.Go(func() { db.watchForSuccessors(ctx) })
 	for round := range ticker.Every(ctx, suspiciousPrepareAge) {
 		r.survey(ctx, round%int(suspiciousLockAge/suspiciousPrepareAge) == 0)
 	}

@@ -127,8 +127,9 @@ func route[Req, Rep any, P shardapi.Reply[Rep]](ctx context.Context, db *DB, id 
 		if !how.evenRetired && db.Layout().IsRetired(id) {
 			return nil, ErrRetired
 		}
-		node := db.leaderOf(id)
+		node, call := db.leaderOf(id), db.beginCall(id)
 		reply, err := m.Call(ctx, db.transport, node, req)
+		call.end(ctx, err)
 		switch {
 		case err == nil && !P(reply).Redirection().Redirected:
 			return reply, nil
