@@ -83,7 +83,8 @@ func (db *DB) findSuccessor(ctx context.Context, id base.ShardID) {
 	})
 	votes := map[base.NodeID]int{}
 	for _, node := range named {
-		if votes[node]++; node != 0 && 2*votes[node] > len(replicas) {
+		votes[node]++
+		if node != 0 && 2*votes[node] > len(replicas) {
 			db.missed(id, doubted, node)
 			return
 		}
