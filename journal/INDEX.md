@@ -523,6 +523,7 @@ This page is generated. [README.md](README.md) says how.
 | [3327](3327-a-setting-stopped-the-recheck.md) | A subquery that read a setting was not checked again as a join | current |
 | [3365](3365-skip-locked-passes-an-overdue-commit.md) | A scan with SKIP LOCKED waited for an overdue commit | current |
 | [3385](3385-one-cut-link.md) | One cut link fails statements | current |
+| [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
 
 ## Foreign keys and constraints
 
