@@ -3,6 +3,7 @@
 package change
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,11 +57,18 @@ func (known modelJobs) amend(m *modelJob, change func(*job)) *modelJob {
 	return known.intern(j, m.schema, m.before)
 }
 
+// unpublished is the session of a database that has no publication.
+type unpublished struct{ ddl.PublishingSession }
+
+func (unpublished) IsDivided(context.Context, *catalog.Schema, *catalog.Table) (bool, error) {
+	return false, nil
+}
+
 // modelDDL applies statements to a private schema, as if their tables had no rows. It returns the last one's alteration too.
 func modelDDL(t *testing.T, schema *catalog.Schema, ids *uint32, statements string) (_ *catalog.Schema, a *catalog.Alteration) {
 	for statement := range strings.SplitSeq(statements, ";") {
 		tree, err := syntax.Parse(statement)
-		c := ddl.Context{Env: &expr.Env{Zone: time.UTC}, User: access.User{Name: catalog.Administrator}}
+		c := ddl.Context{Env: &expr.Env{Zone: time.UTC, Session: unpublished{}}, User: access.User{Name: catalog.Administrator}}
 		c.Edit = schema.EditPrivately(func() (uint32, error) { *ids++; return 1<<24 + *ids, nil })
 		if err == nil {
 			_, err = c.Apply(tree)
