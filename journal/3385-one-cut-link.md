@@ -1,6 +1,6 @@
 # One cut link fails statements
 
-Status: current.
+Status: superseded by [4861](4861-a-detour-around-a-cut-link.md).
 Subject: Transactions, isolation and locks (bug).
 
 An independent check cut the link between two of five nodes. For as long as that lasted, each failed statements on the shards that the other led. Both were ready, and `status` was content. No answer was wrong.

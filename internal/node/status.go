@@ -45,6 +45,8 @@ type selfReport struct {
 	TimeAwaits []string `json:"time_awaits,omitempty"`
 	// TimeMembers is the members in any case.
 	TimeMembers []base.NodeID `json:"time_members,omitempty"`
+	// CutLinks is the nodes that it reaches only through another.
+	CutLinks []string `json:"cut_links,omitempty"`
 
 	// EtcdUnusable says what is wrong with its member's files, or with the operator's etcd.
 	EtcdUnusable string `json:"etcd_unusable,omitempty"`
@@ -88,6 +90,7 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 		_, broken := n.replicas.Condition()
 		report.Serving, report.BrokenReplicas = n.leases.Check() == nil, len(broken)
 		report.ReplicasAwait = n.addressesOf(r.Context(), slices.Sorted(maps.Keys(n.replicas.Awaited())))
+		report.CutLinks = n.addressesOf(r.Context(), n.transport.CutLinks())
 		report.LacksWrites = n.replicas.LackingWrites()
 		report.TimeMembers, report.DiskHangs = n.clock.Members(), n.replicas.DiskHangs()
 		if report.Serving {

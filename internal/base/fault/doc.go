@@ -16,7 +16,8 @@
 //
 // Each says what the node suffers.
 //
-//   - cut-to/ID, cut-from/ID: Its traffic to or from that node is silently lost.
+//   - cut-to/ID, cut-from/ID: Its traffic to or from that node is silently lost, through a third node too.
+//   - cut-link/ID: The connections that it opens straight to that node carry nothing. A third node can still forward.
 //   - hold/POINT: Set from the start: that point holds whoever reaches it, until the test releases it.
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
@@ -89,7 +90,7 @@
 //   - lease.never-adopt: It stays alive, but learns of no new schema version.
 //   - catalog.deaf, lease.deaf-tracker, change.deaf-owner, txn.deaf-limits: Its watch on the catalog, on leases, on jobs or on the safe point falls silent.
 //
-// These are emulations, with limits. cut-to, cut-from and net.delay do not touch etcd's traffic. The disk switches reach
+// These are emulations, with limits. The cuts and net.delay do not touch etcd's traffic. The disk switches reach
 // the Raft log, the store and temporary files, but not the embedded etcd's files or the node's identity. disk.volatile
 // loses or tears the unsynced data of open files, up to 8 MB of each; it never undoes the making, renaming or removal of a
 // file. Only real machines test the rest.

@@ -68,8 +68,8 @@ func (db *DB) isDown(id base.ShardID) bool {
 	return o != nil && !slices.ContainsFunc(o.silent, db.hears)
 }
 
-// hears reports whether a node answers. The transport must not be asked about this node, which it would dial as a peer.
-func (db *DB) hears(node base.NodeID) bool { return node == db.Self() || !db.transport.Suspects(node) }
+// hears reports whether a node answers.
+func (db *DB) hears(node base.NodeID) bool { return !db.transport.Suspects(node) }
 
 // probeForLeader keeps a shard's breaker current, until the shard has a leader or is split, or this node stops.
 func (db *DB) probeForLeader(id base.ShardID, b *breaker) {

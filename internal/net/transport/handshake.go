@@ -58,11 +58,11 @@ func (v handshakeResult) Error() string {
 	return "the peer is not a Ledgerline node"
 }
 
-// dial connects to a node. The link lasts until ctx ends.
-func (t *Transport) dial(ctx context.Context, to base.NodeID, stream uint8) (*link, error) {
+// dial connects to a node, through a third unless via is 0. The link lasts until ctx ends.
+func (t *Transport) dial(ctx context.Context, via, to base.NodeID, stream uint8) (*link, error) {
 	ctx, abandon := context.WithCancel(ctx)
 	timer := time.AfterFunc(dialTimeout, abandon)
-	l, err := t.connect(ctx, to, stream)
+	l, err := t.connect(ctx, via, to, stream)
 	if !timer.Stop() {
 		return nil, errSilent
 	}
@@ -74,7 +74,8 @@ func (t *Transport) dial(ctx context.Context, to base.NodeID, stream uint8) (*li
 	return l, nil
 }
 
-func (t *Transport) connect(ctx context.Context, to base.NodeID, stream uint8) (*link, error) {
+// open returns a link to a node's port, on which nothing has been said yet.
+func (t *Transport) open(ctx context.Context, to base.NodeID) (*link, error) {
 	address, err := t.cfg.Resolve(ctx, to)
 	if err != nil {
 		return nil, err
@@ -84,6 +85,19 @@ func (t *Transport) connect(ctx context.Context, to base.NodeID, stream uint8) (
 		return nil, err
 	}
 	l := t.newLink(ctx, socket, to)
+	l.direct = true
+	return l, nil
+}
+
+func (t *Transport) connect(ctx context.Context, via, to base.NodeID, stream uint8) (l *link, err error) {
+	if via == 0 {
+		l, err = t.open(ctx, to)
+	} else {
+		l, err = t.openThrough(ctx, via, to)
+	}
+	if err != nil {
+		return nil, err
+	}
 	h := hello{Magic: [len(Magic)]byte([]byte(Magic)), Versions: wire.Supported(), Cluster: t.cfg.Cluster, From: t.cfg.Self, To: to, Stream: stream}
 	if err := binary.Write(l, binary.BigEndian, h); err != nil {
 		return nil, err
@@ -93,7 +107,7 @@ func (t *Transport) connect(ctx context.Context, to base.NodeID, stream uint8) (
 		return nil, err
 	}
 	if v != accepted {
-		slog.Debug("a peer refused the connection", "node", to, "address", address, "reason", v)
+		slog.Debug("a peer refused the connection", "node", to, "address", l.RemoteAddr(), "reason", v)
 		return nil, v
 	}
 	return l, nil

@@ -202,7 +202,7 @@ func (s *Stream) Open(ctx context.Context, t *Transport, to base.NodeID) (net.Co
 	if err := o.usable(false); err != nil {
 		return nil, err
 	}
-	l, err := t.dial(ctx, to, s.id)
+	l, err := t.dial(ctx, o.via, to, s.id)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	} else if err != nil {

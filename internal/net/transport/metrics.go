@@ -20,6 +20,7 @@ var (
 
 	repliesSent     = counter("sent_replies", "Answers to other nodes' calls.")
 	messagesDropped = counter("dropped_messages", "One-way messages dropped for an unreachable peer or a full queue.")
+	detours         = counter("detours", "Times that this node began to reach a peer through another, because their link was cut.")
 	writes          = counter("writes", "Writes to sockets. One may carry many messages.")
 	bytesSent       = counter("sent_bytes", "Bytes sent to other nodes.")
 	bytesReceived   = counter("received_bytes", "Bytes received from other nodes.")

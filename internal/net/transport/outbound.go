@@ -20,12 +20,15 @@ const redialInterval = 50 * time.Millisecond
 type outbound struct {
 	t      *Transport
 	to     base.NodeID
+	via    base.NodeID // the third node, if this is a detour
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	outbox *outbox
 	link   atomic.Pointer[link] // nil until the handshake is done
 	meter  delayMeter
 	detector
+
+	stillCut atomic.Bool // it is a detour, and a later try of the direct way has failed
 
 	mu       sync.Mutex
 	last     uint64 // the number of the latest call
@@ -59,9 +62,7 @@ func notSent(cause error) error {
 // connection returns the connection to a node, and dials one if need be. The
 // result is dead if it is too soon to dial again.
 func (t *Transport) connection(to base.NodeID) *outbound {
-	t.mu.RLock()
-	o := t.outbound[to]
-	t.mu.RUnlock()
+	o := t.latest(to)
 	if o != nil && (o.ctx.Err() == nil || o.sinceFailure() < redialInterval) {
 		return o
 	}
@@ -71,26 +72,53 @@ func (t *Transport) connection(to base.NodeID) *outbound {
 	if current := t.outbound[to]; current != o {
 		return current
 	}
-	next := &outbound{t: t, to: to, calls: map[uint64]pendingCall{}}
+	return t.replace(to, 0, nil)
+}
+
+// latest returns the last connection to a node, which may be dead, or nil.
+func (t *Transport) latest(to base.NodeID) *outbound {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.outbound[to]
+}
+
+// replace starts the next connection to a node, on a link that is ready or, if that is nil, on one that it dials.
+// The caller holds t.mu.
+func (t *Transport) replace(to, via base.NodeID, ready *link) *outbound {
+	o := t.outbound[to]
+	next := &outbound{t: t, to: to, via: via, calls: map[uint64]pendingCall{}}
 	next.ctx, next.cancel = context.WithCancelCause(t.ctx)
 	next.outbox = newOutbox(next.ctx, &t.patience)
 	next.redialed = o != nil
-	if o != nil && o.sinceFailure() < suspicionLifetime {
+	if ready != nil {
+		next.link.Store(ready)
+		context.AfterFunc(next.ctx, ready.cancel)
+	} else if o != nil && o.sinceFailure() < suspicionLifetime {
 		next.previous = context.Cause(o.ctx)
 	}
 	t.outbound[to] = next
 	if t.ctx.Err() == nil {
-		t.running.Go(func() { next.fail(next.run()) })
+		t.running.Go(func() {
+			next.fail(next.run(ready))
+			if next.suggestsCut() {
+				t.seekDetour(to)
+			}
+		})
 	}
 	return next
 }
 
-func (o *outbound) run() error {
-	l, err := o.t.dial(o.ctx, o.to, 0)
-	if err != nil {
-		return err
+func (o *outbound) run(l *link) (err error) {
+	if l == nil {
+		if l, err = o.t.dial(o.ctx, 0, o.to, 0); err != nil {
+			return err
+		}
+		o.link.Store(l)
 	}
-	o.link.Store(l)
+	o.t.searches.reached(o.to)
+	if o.via != 0 {
+		o.t.running.Go(o.seekDirect)
+	}
 	o.t.running.Go(func() { o.fail(o.outbox.write(l)) })
 	for frames := bufio.NewReaderSize(l, readBufferBytes); ; {
 		h, message, err := o.t.nextFrame(frames)

@@ -84,7 +84,11 @@ type detector struct {
 // Suspects reports whether a node seems to have failed: it has been silent for too long, or its
 // connection has broken. The answer is only a hint. A caller that asks at least once in
 // every two ticks keeps the node under watch, even if there is no other traffic.
+// A node never suspects itself.
 func (t *Transport) Suspects(node base.NodeID) bool {
+	if node == t.cfg.Self {
+		return false
+	}
 	o := t.connection(node)
 	o.watched.Store(watchTicks)
 	return o.ctx.Err() != nil || o.previous != nil && o.link.Load() == nil || o.isSilent(&o.suspected)
@@ -92,6 +96,9 @@ func (t *Transport) Suspects(node base.NodeID) bool {
 
 // Misses reports whether a node is suspected, or has been silent for a tick and so may soon be.
 func (t *Transport) Misses(node base.NodeID) bool {
+	if node == t.cfg.Self {
+		return false
+	}
 	o := t.connection(node)
 	return o.isSilent(&o.quiet) || t.Suspects(node)
 }

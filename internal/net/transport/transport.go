@@ -6,6 +6,7 @@
 // are batched into the next, and while calls are slow a write may wait a millisecond for more, unless one is Urgent.
 // A short handler may run on the connection's reader, which then writes the replies itself (inline.go).
 // Each stream has its own connection, so bulk data never delays a call.
+// If the link to a peer is cut, all of these go through a third node (detour.go).
 //
 // Invariants:
 //
@@ -57,6 +58,8 @@ type Config struct {
 	// Resolve returns a node's address. It is called for each dial.
 	Resolve func(context.Context, base.NodeID) (address string, err error)
 	Dial    dial.Func
+	// MayDetour reports whether every node can forward for another. If it is nil, no detour is sought.
+	MayDetour func() bool
 	// Cut, which only tests set, reports that bytes from one node do not reach
 	// the other for now.
 	Cut func(from, to base.NodeID) bool
@@ -84,6 +87,7 @@ type Transport struct {
 	started    time.Time // what the sending times of pings count from
 	standing   standing
 	patience   patience
+	searches   searches
 	diskDelay  atomic.Int64 // a time.Duration
 
 	ctx     context.Context // ends on Close
@@ -100,6 +104,8 @@ func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, outbound: map[base.NodeID]*outbound{}, inbound: map[*inbound]struct{}{}, suspicions: make(chan struct{}, 1), started: time.Now()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.workers.running = &t.running
+	t.searches.peers = map[base.NodeID]searchPause{}
+	forwardStream.Handle(t, t.forward)
 	t.running.Go(t.watchConnections)
 	return t
 }

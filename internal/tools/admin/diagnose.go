@@ -55,6 +55,7 @@ type selfReport struct {
 	LacksWrites        []int64   `json:"lacks_writes"`
 	TimeAwaits         []string  `json:"time_awaits"`
 	TimeMembers        []int64   `json:"time_members"`
+	CutLinks           []string  `json:"cut_links"`
 	DiskFull           bool      `json:"disk_full"`
 	DiskHangs          bool      `json:"disk_hangs"`
 	SuspectIndexes     int       `json:"suspect_indexes"`
@@ -327,6 +328,10 @@ func (s *survey) judgeNode(r selfReport) {
 	name := s.name(r.Address)
 	if r.NotReady != "" {
 		s.note(Degraded, fmt.Sprintf("%s is not ready: %s.", name, r.NotReady))
+	}
+	if len(r.CutLinks) > 0 {
+		s.note(Degraded, fmt.Sprintf("%s has no link to %s, and goes through another node.", name, s.names(r.CutLinks)),
+			"Check the network and the firewalls between them. It returns to the direct way by itself.")
 	}
 	if r.DiskFull {
 		s.note(Degraded, name+" has a full disk.", "Give it space. It returns by itself.")

@@ -35,6 +35,9 @@ var seedsWithoutTableLocks = []uint64{7, 4017, 12527, 80132}
 // firstInvertedSeed is above those of seeds.txt, and below those that CI takes from the time.
 const firstInvertedSeed = 1_799_000_000_000
 
+// firstSeveredSeed is likewise above those of seeds.txt, and below CI's fresh ones.
+const firstSeveredSeed = 1_800_000_000_000
+
 // A design is all that a seed decides before its run begins.
 type design struct {
 	hardware
@@ -107,6 +110,9 @@ func drawDesign(seed uint64) design {
 	drawn := design{hardware: h, Config: c}
 	if seed%10 == 6 || seed%10 == 8 { // which leaves those of seeds.txt as they were
 		drawn.add([]string{nemesis.Freeze})
+	}
+	if seed >= firstSeveredSeed && seed%3 == 2 {
+		drawn.add([]string{nemesis.SeverLink})
 	}
 	return drawn
 }

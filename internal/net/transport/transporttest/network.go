@@ -22,12 +22,15 @@ type Network struct {
 	// NoFalseSuspicion is given to the transports that start from now on. On busy cores a
 	// node of this process can be silent for long enough to be suspected.
 	NoFalseSuspicion bool
-	t                testing.TB
+	// Detours lets those transports reach a peer through a third, and lets Sever cut their links.
+	Detours bool
+	t       testing.TB
 
 	mu        sync.RWMutex
 	addresses map[base.NodeID]string
 	isolated  map[base.NodeID]bool
 	blocked   map[[2]base.NodeID]bool
+	severed   sync.Map // has each [2]base.NodeID
 
 	// Pause, in nanoseconds, comes before each read of a node. That bounds the rate of each connection.
 	Pause atomic.Int64
@@ -81,7 +84,11 @@ func (n *Network) Start(id base.NodeID) *transport.Transport {
 		}
 		return n.Resolve(ctx, to)
 	}
-	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: resolve, Cut: n.isCut, NoFalseSuspicion: n.NoFalseSuspicion})
+	cfg := transport.Config{Self: id, Cluster: n.Cluster, Resolve: resolve, Cut: n.isCut, NoFalseSuspicion: n.NoFalseSuspicion}
+	if n.Detours {
+		cfg.MayDetour, cfg.Dial = func() bool { return true }, n.severableDial(id)
+	}
+	t := transport.New(cfg)
 	t.Serve(slowListener{l, &n.Pause})
 	n.t.Cleanup(t.Close)
 	return t

@@ -14,6 +14,12 @@ import (
 // Freeze is the kind of fault that stops machines together with their clocks.
 const Freeze = history.Freeze
 
+// SeverLink is the kind of fault that cuts one link, around which a third node can forward.
+const SeverLink = "sever-link"
+
+// detourTime is added to the duration of that fault, so that the nodes spend most of it on their detour.
+const detourTime = 3 * time.Second
+
 const (
 	killAll      = history.KillAll
 	longestPause = time.Minute
@@ -56,6 +62,7 @@ var kinds = []kind{
 	{name: "mute", weight: 3, needsHooks: true, inject: cut("cut-to")},
 	{name: "deafen", weight: 3, needsHooks: true, inject: cut("cut-from")},
 	{name: "cut-link", weight: 3, needsHooks: true, inject: cutLink},
+	{name: SeverLink, weight: 10, needsHooks: true, onRequest: true, inject: severLink},
 	{name: "cut-from-etcd", weight: 5, needsHooks: true, inject: withSwitches(history.CutEtcd)},
 	{name: "delay", weight: 4, needsHooks: true, inject: withSwitches("net.delay")},
 	{name: "slow-disk", weight: 3, needsHooks: true, inject: withSwitches("disk.slow")},
@@ -226,11 +233,38 @@ func (n *Nemesis) Cuts(group []*Node, ways ...string) (switches []string) {
 	return switches
 }
 
-// cutLink severs two nodes that both still reach all others.
+// cutLink silences what one node sends to another, by whichever way. Both still reach all others.
 func cutLink(ctx context.Context, a *injection) {
 	cuts := a.Cuts(a.group, "cut-to")
 	a.random.Shuffle(len(cuts), func(i, j int) { cuts[i], cuts[j] = cuts[j], cuts[i] })
 	a.switched(ctx, func(*Node) []string { return cuts[:min(1, len(cuts))] })
+}
+
+// severLink cuts the link between two nodes, in one direction or in both. In a simulation it drops
+// packets, those of etcd too. Otherwise it stalls the connections that one end has opened, or those of both.
+func severLink(ctx context.Context, a *injection) {
+	others := slices.DeleteFunc(slices.Clone(a.Nodes), func(node *Node) bool { return node == a.Node })
+	if len(others) == 0 {
+		return
+	}
+	other := pick(a.random, others)
+	ways := [][2]*Node{{a.Node, other}, {other, a.Node}}
+	ways = pick(a.random, [][][2]*Node{ways, ways, ways[:1], ways[1:]})
+	var cuts []string
+	for _, way := range ways {
+		from, to, name := way[0], way[1], fmt.Sprint("cut-link/", way[1].ID)
+		if a.Machines != nil {
+			defer a.Machines.Cut(from.ID, to.ID)()
+		} else {
+			defer from.Off(name)
+			if from.On(name) != nil {
+				return
+			}
+		}
+		cuts = append(cuts, fmt.Sprintf("%d>%d", from.ID, to.ID))
+	}
+	a.Duration += detourTime
+	a.sustain(ctx, strings.Join(cuts, " "))
 }
 
 // switched keeps switches on for the fault's duration. The fault is skipped if a victim is
