@@ -36,7 +36,11 @@ func TestCutLinksStopNoStatementAndNoBuild(t *testing.T) {
 	}
 
 	cut(true)
+	users := []*testcluster.Conn{gateway, c.Node(3).Connect(), c.Node(4).Connect()}
 	awaitProblems("status to name the links", func(problems []string) bool {
+		for _, conn := range users { // a node finds a cut only when it uses the link
+			_ = conn.Try("SELECT count(*) FROM pg_stat_activity") // which asks every node, and may miss one meanwhile
+		}
 		names := func(from, to int) bool {
 			return slices.ContainsFunc(problems, func(problem string) bool {
 				return strings.HasPrefix(problem, fmt.Sprint("node ", from)) && strings.Contains(problem, fmt.Sprint("has no link to node ", to))
