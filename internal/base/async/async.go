@@ -1,4 +1,4 @@
-// Package async has the two helpers that background loops share.
+// Package async has the helpers that background loops and waiters share.
 package async
 
 import (

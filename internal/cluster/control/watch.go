@@ -25,6 +25,7 @@ type Change struct {
 	Value    []byte
 	Revision int64
 	Version  int64 // how often the key has been written since it was made
+	Created  int64 // the revision that made the key
 	Deleted  bool
 }
 
@@ -54,7 +55,7 @@ func (p *Plane) load(ctx context.Context, prefix string, apply func(Update)) int
 	}
 	update := Update{Reset: true, Revision: reply.Header.Revision}
 	for _, kv := range reply.Kvs {
-		update.Changes = append(update.Changes, Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version})
+		update.Changes = append(update.Changes, Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version, Created: kv.CreateRevision})
 	}
 	apply(update)
 	return update.Revision
@@ -90,7 +91,7 @@ func (p *Plane) follow(ctx context.Context, prefix string, revision int64, apply
 			}
 			revision = kv.ModRevision
 			changes = append(changes, Change{Key: strings.TrimPrefix(string(kv.Key), keyPrefix), Value: kv.Value,
-				Revision: revision, Version: kv.Version, Deleted: event.Type == mvccpb.DELETE})
+				Revision: revision, Version: kv.Version, Created: kv.CreateRevision, Deleted: event.Type == mvccpb.DELETE})
 		}
 		if len(changes) > 0 {
 			apply(Update{Revision: revision, Changes: changes})

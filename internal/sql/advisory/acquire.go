@@ -8,14 +8,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/cluster/control"
 )
 
 const (
-	// pollInterval is how often a waiter looks whether its blocker's lease has ended. It is also the
-	// fallback for a watch that stalls.
+	// pollInterval is how often a node looks whether the leases of its waiters' blockers have ended.
 	pollInterval = 500 * time.Millisecond
 	// deadlockTimeout is how long a waiter waits before it looks for a deadlock, as in PostgreSQL.
 	deadlockTimeout = time.Second
@@ -27,17 +24,30 @@ var ErrDeadlock = pgerr.New(pgerr.DeadlockDetected, "deadlock detected").WithDet
 
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
 
-// write gives a record a claim or, if that is empty, deletes it. It returns the lock's queue as of that moment.
-func (l *lease) write(r record) (queue, error) {
+// shortQueue is the most records that a request reads with its own write. It leaves a longer queue to the node's mirror.
+const shortQueue = 16
+
+// write gives a record a claim or, if that is empty, deletes it.
+func (l *lease) write(r record) error {
+	op := clientv3.OpPut(r.key, string(r.claim))
 	if r.claim == "" {
-		_, err := l.run(nil, []clientv3.Op{clientv3.OpDelete(r.key)}, nil)
-		return nil, err
+		op = clientv3.OpDelete(r.key)
 	}
-	reply, err := l.run(nil, []clientv3.Op{clientv3.OpPut(r.key, string(r.claim)), readQueue(r.lock)}, nil)
+	_, err := l.run(nil, []clientv3.Op{op}, nil)
+	return err
+}
+
+// enqueue writes a record, and returns the revision of that. It also returns the lock's queue as of then, if that is short.
+func (l *lease) enqueue(r record) (written int64, q queue, err error) {
+	some := clientv3.OpGet(r.lock.prefix(), clientv3.WithPrefix(), clientv3.WithLimit(shortQueue))
+	reply, err := l.run(nil, []clientv3.Op{clientv3.OpPut(r.key, string(r.claim)), some}, nil)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	return parse(reply.Responses[1].GetResponseRange().Kvs)
+	if found := reply.Responses[1].GetResponseRange(); !found.More {
+		q, err = parse(found.Kvs)
+	}
+	return reply.Header.Revision, q, err
 }
 
 func readQueue(lock Key) clientv3.Op { return clientv3.OpGet(lock.prefix(), clientv3.WithPrefix()) }
@@ -83,7 +93,7 @@ func (l *lease) try(ctx context.Context, r record) (granted bool, err error) {
 }
 
 // clear deletes blockers whose leases have ended, as far as the first that is valid. It reports
-// whether it has deleted all. It begins with the last, which is the one that a waiter watches.
+// whether it has deleted all.
 func (l *lease) clear(ctx context.Context, blockers []record) (bool, error) {
 	for _, blocker := range slices.Backward(blockers) {
 		if blocker.lease == l.id {
@@ -99,9 +109,12 @@ func (l *lease) clear(ctx context.Context, blockers []record) (bool, error) {
 	return true, nil
 }
 
+// A stake is what a session that waits has, for which others may be waiting in turn.
+type stake struct{ locks, rows bool }
+
 // wait writes a record, and waits until it is granted. After an error the record is still there.
-func (l *lease) wait(ctx context.Context, r record, timeout time.Duration, mayHoldRows bool) error {
-	q, err := l.write(r)
+func (l *lease) wait(ctx context.Context, r record, timeout time.Duration, has stake) error {
+	written, q, err := l.enqueue(r)
 	if err != nil {
 		return err
 	}
@@ -111,53 +124,46 @@ func (l *lease) wait(ctx context.Context, r record, timeout time.Duration, mayHo
 	if timeout > 0 {
 		defer time.AfterFunc(timeout, func() { cancel(errLockTimeout) }).Stop()
 	}
-	rows := rowDeadlockFinder{service: l.Service, pid: r.pid, last: survey{ended: time.Now()}}
-	// Only a wait that begins can close a cycle of advisory locks, so one check is enough for those.
-	for began, checked := time.Now(), false; ; {
-		position := q.find(r.key)
-		if position < 0 {
-			l.lose() // only the records of a revoked lease are deleted by others
-			return errLost
-		}
+	if position := q.find(r.key); position >= 0 {
 		blockers := q.blockers(position)
 		if len(blockers) == 0 {
 			return nil
 		}
-		if mayHoldRows && rows.isDeadlocked(ctx) {
-			return ErrDeadlock
-		}
-		if cleared, _ := l.clear(ctx, blockers); !cleared { // a failure of etcd only prolongs the wait
-			l.awaitChange(ctx, blockers[len(blockers)-1])
-		}
-		if !checked && time.Since(began) >= deadlockTimeout {
-			entries, err := l.List(ctx)
-			if closesCycle(entries, r.pid) {
+		_, _ = l.clear(ctx, blockers) // or the node's inspector does
+	}
+	outcome, done := l.await(r, written)
+	defer done()
+
+	// Only a wait that begins can close a cycle of advisory locks, so one check is enough for those.
+	var checkLocks, checkRows <-chan time.Time
+	if has.locks {
+		checkLocks = time.After(deadlockTimeout)
+	}
+	if has.rows {
+		checkRows = time.After(pollInterval)
+	}
+	rows := rowDeadlockFinder{service: l.Service, pid: r.pid, last: survey{ended: time.Now()}}
+	for {
+		select {
+		case err := <-outcome:
+			if err != nil {
+				l.lose()
+			}
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-checkLocks:
+			waits, err := l.recentWaits(ctx)
+			if err != nil {
+				checkLocks = time.After(pollInterval)
+			} else if closesCycle(waits, r.pid) {
 				return ErrDeadlock
 			}
-			checked = err == nil
-		}
-		if err := context.Cause(ctx); err != nil {
-			return err
-		}
-		if reply, err := l.kv.Do(ctx, readQueue(r.lock)); err == nil {
-			if q, err = parse(reply.Get().Kvs); err != nil {
-				return err
+		case <-checkRows:
+			if rows.isDeadlocked(ctx) {
+				return ErrDeadlock
 			}
+			checkRows = time.After(pollInterval)
 		}
 	}
-}
-
-// awaitChange returns when a record has changed or gone, or after pollInterval. Each waiter watches
-// the record nearest to its own, so a release wakes only those whom it may concern.
-func (l *lease) awaitChange(ctx context.Context, r record) {
-	ctx, done := context.WithTimeout(ctx, pollInterval)
-	defer done()
-	defer async.Spawn(func(watching context.Context) {
-		l.plane.Watch(watching, r.key, func(update control.Update) {
-			if len(update.Changes) != 1 || update.Changes[0].Revision != r.changed {
-				done()
-			}
-		})
-	})()
-	<-ctx.Done()
 }

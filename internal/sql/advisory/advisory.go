@@ -3,7 +3,8 @@
 // The locks are kept in etcd, so they survive the failure of any node but the holder's own. A
 // session has one record for each lock that it holds or waits for. etcd orders a lock's records by
 // their creation, which makes them a queue, and queue.go says which of them are granted. Taking a
-// lock again, or in a weaker mode, only changes counts in the session's memory (session.go).
+// lock again, or in a weaker mode, only changes counts in the session's memory (session.go). Those who wait learn of
+// their turn from the node's copy of the queue (mirror.go).
 //
 // The records of all databases share one queue, in which each waits only for those of its own database. A record from
 // before wire.V7 names none, and counts in all. So a lock that was taken during an upgrade keeps its rivals out afterwards.
@@ -29,12 +30,14 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/activity"
 )
 
 // These bound the locks that are held or waited for. One session cannot use up its node's.
@@ -75,8 +78,9 @@ type Service struct {
 	RowWaits func(context.Context) []Wait
 
 	plane   *control.Plane
-	kv      clientv3.KV         // the plane's, unless a test puts faults in between
-	version func() wire.Version // likewise
+	kv      clientv3.KV                                                          // the plane's, unless a test puts faults in between
+	version func() wire.Version                                                  // likewise
+	watch   func(ctx context.Context, prefix string, apply func(control.Update)) // likewise
 	clock   *clock.Clock
 	slots   *quota.Quota // counts this node's records
 
@@ -84,8 +88,10 @@ type Service struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	surveying chan struct{} // a mutex whose wait can be cancelled
-	surveyed  survey        // the latest; guarded by surveying
+	mirrors mirrors
+	waits   async.Shared[map[activity.PID]Entry]
+	surveys async.Shared[survey]
+	joining chan struct{} // a mutex whose wait can be cancelled, for making a lease
 
 	mu    sync.Mutex
 	lease *lease // the one for new records, or nil
@@ -93,7 +99,8 @@ type Service struct {
 
 // New returns a Service, which must be closed after all its sessions.
 func New(plane *control.Plane, clock *clock.Clock) *Service {
-	s := &Service{plane: plane, kv: plane.KV, version: plane.Version, clock: clock, slots: quota.New(maxNodeLocks), surveying: make(chan struct{}, 1)}
+	s := &Service{plane: plane, kv: plane.KV, version: plane.Version, clock: clock, slots: quota.New(maxNodeLocks), joining: make(chan struct{}, 1)}
+	s.watch, s.mirrors.byPrefix = plane.Watch, map[string]*mirror{}
 	s.open, s.stop = context.WithCancel(context.Background())
 	return s
 }

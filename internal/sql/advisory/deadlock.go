@@ -102,47 +102,44 @@ func (s *Service) Waits(ctx context.Context) []Wait {
 
 // A survey is the waits of the whole cluster. It is not read at one instant, so it may show a cycle that never was.
 type survey struct {
-	began, ended time.Time
-	waits        map[Wait]bool
+	ended      time.Time
+	waits      map[Wait]bool
+	rowHolders map[activity.PID]bool // the sessions for whose rows someone waits
 }
 
 // survey returns one that began after the given time. A node's waiters share them.
 func (s *Service) survey(ctx context.Context, after time.Time) survey {
-	select {
-	case s.surveying <- struct{}{}:
-		defer func() { <-s.surveying }()
-	case <-ctx.Done():
-		return survey{}
+	result, _ := s.surveys.Since(ctx, after, s.takeSurvey) // it fails only with ctx
+	return result
+}
+
+func (s *Service) takeSurvey(ctx context.Context) (survey, error) {
+	waits, rowHolders := map[Wait]bool{}, map[activity.PID]bool{}
+	entries, _ := s.list(ctx, true) // what is missed now is found the next time
+	byKey := map[Key][]Entry{}
+	for _, entry := range entries {
+		byKey[entry.Key] = append(byKey[entry.Key], entry)
+		for _, holder := range entry.Blockers {
+			waits[Wait{Waiter: entry.PID, Holder: holder, since: entry.since}] = true
+		}
 	}
-	if !s.surveyed.began.After(after) {
-		began, waits := time.Now(), map[Wait]bool{}
-		entries, _ := s.List(ctx) // what is missed now is found the next time
-		byKey := map[Key][]Entry{}
-		for _, entry := range entries {
-			byKey[entry.Key] = append(byKey[entry.Key], entry)
-			for _, holder := range entry.Blockers {
-				waits[Wait{Waiter: entry.PID, Holder: holder, since: entry.since}] = true
-			}
+	limited, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	throughJob := false
+	for _, wait := range s.RowWaits(limited) {
+		waits[wait], rowHolders[wait.Holder] = true, true
+		if wait.Waiter != 0 {
+			continue
 		}
-		limited, cancel := context.WithTimeout(ctx, surveyTimeout)
-		defer cancel()
-		throughJob := false
-		for _, wait := range s.RowWaits(limited) {
-			waits[wait] = true
-			if wait.Waiter != 0 {
-				continue
-			}
-			for _, entry := range byKey[jobKey(wait.Index)] {
-				wait.Waiter, wait.jobSince = entry.PID, entry.since
-				waits[wait], throughJob = true, true
-			}
+		for _, entry := range byKey[jobKey(wait.Index)] {
+			wait.Waiter, wait.jobSince = entry.PID, entry.since
+			waits[wait], throughJob = true, true
 		}
-		if throughJob { // nobody else clears a dead session's job lock, and after a restart its PID is another's
-			s.sweep(ctx)
-		}
-		s.surveyed = survey{began, time.Now(), waits}
 	}
-	return s.surveyed
+	if throughJob { // nobody else clears a dead session's job lock, and after a restart its PID is another's
+		s.sweep(ctx)
+	}
+	return survey{time.Now(), waits, rowHolders}, context.Cause(ctx)
 }
 
 // A rowDeadlockFinder serves one wait of a session that may hold row locks.
@@ -159,6 +156,9 @@ func (f *rowDeadlockFinder) isDeadlocked(ctx context.Context) bool {
 	}
 	previous := f.last
 	f.last = f.service.survey(ctx, previous.ended)
+	if !f.last.rowHolders[f.pid] {
+		return false
+	}
 	var lasting []Wait
 	for wait := range f.last.waits {
 		if previous.waits[wait] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/cluster/control/etcdclient"
 )
 
 const (
@@ -64,13 +66,22 @@ func (s *Service) join(ctx context.Context) (*lease, error) {
 	if l := s.adopt(nil); l != nil {
 		return l, nil
 	}
+	granting, cancel := context.WithTimeoutCause(ctx, s.period(), errUnreachable)
+	defer cancel()
+	select { // or a crowd of sessions would each write a lease, and sweep for it
+	case s.joining <- struct{}{}:
+		defer func() { <-s.joining }()
+	case <-granting.Done():
+		return nil, context.Cause(granting)
+	}
+	if l := s.adopt(nil); l != nil {
+		return l, nil
+	}
 	fresh := &lease{Service: s, id: rand.Uint64()}
 	if err := s.plane.CheckQuota(ctx); err != nil {
 		return nil, err
 	}
 	fresh.alive, fresh.lose = context.WithCancel(s.open)
-	granting, cancel := context.WithTimeout(ctx, s.period())
-	defer cancel()
 	if err := fresh.renew(granting, s.period()); err != nil {
 		fresh.lose()
 		if ctx.Err() != nil {
@@ -79,7 +90,7 @@ func (s *Service) join(ctx context.Context) (*lease, error) {
 		return nil, errUnreachable
 	}
 	l := s.adopt(fresh)
-	s.running.Go(fresh.keep) // which soon ends it, if another session's lease came first
+	s.running.Go(fresh.keep)
 	s.running.Go(fresh.expire)
 	return l, nil
 }
@@ -194,12 +205,14 @@ func (l *lease) txn(ctx context.Context, op clientv3.Op) (*clientv3.TxnResponse,
 // cancelled, since the caller must know what it has done. It fails only if the lease is lost.
 func (l *lease) run(conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
 	for l.alive.Err() == nil {
-		reply, err := l.txn(l.alive, clientv3.OpTxn(conditions, then, otherwise))
+		reply, err := l.txn(etcdclient.ForClient(l.alive), clientv3.OpTxn(conditions, then, otherwise))
 		if err != nil {
 			async.Sleep(l.alive, retryDelay)
 			_ = l.renew(l.alive, l.period()) // see invariant 3
 		} else if reply.Succeeded {
-			return (*clientv3.TxnResponse)(reply.Responses[0].GetResponseTxn()), nil
+			inner := reply.Responses[0].GetResponseTxn()
+			inner.Header = reply.Header
+			return (*clientv3.TxnResponse)(inner), nil
 		}
 	}
 	return nil, errLost
@@ -235,8 +248,12 @@ func (s *Service) revokeIfEnded(ctx context.Context, kv *mvccpb.KeyValue) (revok
 // begins with one, so dead nodes cannot fill etcd. A failure leaves the rest for the next.
 func (s *Service) sweep(ctx context.Context) {
 	_, void, _ := s.readAll(ctx)
-	for _, r := range void {
-		if _, err := s.kv.Delete(ctx, r.key); err != nil {
+	for some := range slices.Chunk(void, etcdclient.MaxTxnOps) {
+		deletions := make([]clientv3.Op, len(some))
+		for i, r := range some {
+			deletions[i] = clientv3.OpDelete(r.key)
+		}
+		if _, err := s.kv.Txn(ctx).Then(deletions...).Commit(); err != nil {
 			return
 		}
 	}

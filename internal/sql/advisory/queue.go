@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -69,28 +70,43 @@ func (r record) covers(other record) bool {
 	return r.lock.Database == 0 || r.lock.Database == other.lock.Database
 }
 
+// waitsFor reports whether r conflicts with an earlier record.
+func (r *record) waitsFor(earlier *record) bool {
+	return (r.claim != sharedClaim || earlier.claim != sharedClaim) && r.meets(*earlier)
+}
+
 // A queue is the records of one lock, the oldest first.
 type queue []record
 
 // parse returns records in order of creation.
-func parse(kvs []*mvccpb.KeyValue) ([]record, error) {
-	records := make([]record, len(kvs))
+func parse(kvs []*mvccpb.KeyValue) (records queue, err error) {
+	records = make(queue, len(kvs))
 	for i, kv := range kvs {
-		r := record{key: string(kv.Key), claim: claim(kv.Value), created: kv.CreateRevision, changed: kv.ModRevision}
-		var value, serial uint64
-		name, database, hasDatabase := strings.Cut(r.key, databaseMark)
-		_, err := fmt.Sscanf(name, queueFormat+recordFormat, &value, &r.lock.Pair, &r.lease, &r.pid, &serial)
-		if hasDatabase && err == nil {
-			_, err = fmt.Sscan(database, &r.lock.Database)
+		if records[i], err = parseRecord(string(kv.Key), kv.Value, kv.CreateRevision, kv.ModRevision); err != nil {
+			return nil, err
 		}
-		if err != nil {
-			return nil, fmt.Errorf("decoding %s: %w", r.key, err)
-		}
-		r.lock.Value, r.lock.job = int64(value), strings.HasPrefix(r.key, fmt.Sprintf(jobQueueFormat, value))
-		records[i] = r
 	}
-	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.created, b.created) })
+	records.sort()
 	return records, nil
+}
+
+func parseRecord(key string, claimed []byte, created, changed int64) (record, error) {
+	r := record{key: key, claim: claim(claimed), created: created, changed: changed}
+	var value, serial uint64
+	name, database, hasDatabase := strings.Cut(key, databaseMark)
+	_, err := fmt.Sscanf(name, queueFormat+recordFormat, &value, &r.lock.Pair, &r.lease, &r.pid, &serial)
+	if hasDatabase && err == nil {
+		_, err = fmt.Sscan(database, &r.lock.Database)
+	}
+	if err != nil {
+		return record{}, fmt.Errorf("decoding %s: %w", key, err)
+	}
+	r.lock.Value, r.lock.job = int64(value), strings.HasPrefix(key, fmt.Sprintf(jobQueueFormat, value))
+	return r, nil
+}
+
+func (q queue) sort() {
+	slices.SortFunc(q, func(a, b record) int { return cmp.Compare(a.created, b.created) })
 }
 
 func (q queue) find(key string) int {
@@ -111,12 +127,51 @@ func (q queue) blockers(position int) []record {
 
 // judge returns the blockers of a record and, for an upgrade, the exclusive records that keep later ones from being among them.
 func (q queue) judge(position int) (blockers, shields []record) {
-	r := q[position]
-	for _, earlier := range q[:position] {
-		if r.meets(earlier) && (r.claim != sharedClaim || earlier.claim != sharedClaim) {
-			blockers = append(blockers, earlier)
+	for i := range position {
+		if q[position].waitsFor(&q[i]) {
+			blockers = append(blockers, q[i])
 		}
 	}
+	later, shields := q.judgeLater(position)
+	return append(blockers, later...), shields
+}
+
+// firstBlocker returns the oldest of a record's blockers, if it has any.
+func (q queue) firstBlocker(position int) (record, bool) {
+	for i := range position {
+		if q[position].waitsFor(&q[i]) {
+			return q[i], true
+		}
+	}
+	if later, _ := q.judgeLater(position); len(later) > 0 {
+		return later[0], true
+	}
+	return record{}, false
+}
+
+// blockingPIDs returns the sessions of a record's blockers. With nearest, it leaves out those before an exclusive
+// blocker that waits for all of them itself. Every cycle of waits remains, and a queue's waits grow only with its length.
+func (q queue) blockingPIDs(position int, nearest bool) (pids []activity.PID) {
+	for i := position - 1; i >= 0; i-- {
+		if !q[position].waitsFor(&q[i]) {
+			continue
+		}
+		pids = append(pids, q[i].pid)
+		if nearest && q[i].claim == exclusiveClaim && q[i].covers(q[position]) {
+			break
+		}
+	}
+	slices.Reverse(pids)
+	later, _ := q.judgeLater(position)
+	for _, blocker := range later {
+		pids = append(pids, blocker.pid)
+	}
+	return pids
+}
+
+// judgeLater is judge for the records that come after the one at a position.
+func (q queue) judgeLater(position int) (blockers, shields []record) {
+	r := q[position]
 	for _, later := range q[position+1:] {
 		switch {
 		case r.claim != upgradeClaim || later.created > r.changed:
@@ -167,7 +222,10 @@ type Entry struct {
 }
 
 // List returns the locks of all nodes.
-func (s *Service) List(ctx context.Context) (entries []Entry, err error) {
+func (s *Service) List(ctx context.Context) ([]Entry, error) { return s.list(ctx, false) }
+
+// list is List. With nearest, the entries have only the blockers that the search for a deadlock needs.
+func (s *Service) list(ctx context.Context, nearest bool) (entries []Entry, err error) {
 	queues, _, err := s.readAll(ctx)
 	for _, q := range slices.SortedFunc(maps.Values(queues), func(a, b queue) int { return cmp.Compare(a[0].key, b[0].key) }) {
 		for position, r := range q {
@@ -178,9 +236,7 @@ func (s *Service) List(ctx context.Context) (entries []Entry, err error) {
 			if r.claim != sharedClaim {
 				entry.Mode = Exclusive
 			}
-			for _, blocker := range q.blockers(position) {
-				entry.Blockers = append(entry.Blockers, blocker.pid)
-			}
+			entry.Blockers = q.blockingPIDs(position, nearest)
 			entries = append(entries, entry)
 		}
 	}
@@ -203,15 +259,23 @@ func (s *Service) PIDsInUse(ctx context.Context) (map[activity.PID]bool, error) 
 	return pids, err
 }
 
+// recentWaits returns the entry of each session that waits. A node's waiters share one reading of them.
+func (s *Service) recentWaits(ctx context.Context) (map[activity.PID]Entry, error) {
+	return s.waits.Since(ctx, time.Now().Add(-deadlockTimeout/4), func(ctx context.Context) (map[activity.PID]Entry, error) {
+		entries, err := s.list(ctx, true)
+		waits := map[activity.PID]Entry{}
+		for _, entry := range entries {
+			if len(entry.Blockers) > 0 {
+				waits[entry.PID] = entry
+			}
+		}
+		return waits, err
+	})
+}
+
 // closesCycle reports whether a session's wait is the latest in a cycle of waits. Of the sessions in
 // a deadlock only that one gives up.
-func closesCycle(entries []Entry, pid activity.PID) bool {
-	waits := map[activity.PID]Entry{}
-	for _, entry := range entries {
-		if len(entry.Blockers) > 0 {
-			waits[entry.PID] = entry
-		}
-	}
+func closesCycle(waits map[activity.PID]Entry, pid activity.PID) bool {
 	own, seen := waits[pid], map[activity.PID]bool{}
 	for next := slices.Clone(own.Blockers); len(next) > 0; next = next[1:] {
 		if next[0] == pid {

@@ -121,7 +121,7 @@ func (s *Session) acquire(ctx context.Context, h *hold, request Request) (grante
 	if request.Try {
 		granted, err = s.lease.try(ctx, wanted)
 	} else {
-		err = s.lease.wait(ctx, wanted, request.Timeout, s.MayHoldRows != nil && s.MayHoldRows())
+		err = s.lease.wait(ctx, wanted, request.Timeout, stake{locks: len(s.holds) > 1 || h.mode() != 0, rows: s.MayHoldRows != nil && s.MayHoldRows()})
 		granted = err == nil
 	}
 	if granted || !request.Try {
@@ -149,7 +149,7 @@ func (s *Session) settle(h *hold) (err error) {
 	}
 	if needed != h.claim {
 		h.claim = needed
-		_, err = s.lease.write(h.record)
+		err = s.lease.write(h.record)
 	}
 	if needed == "" {
 		delete(s.holds, h.asked)

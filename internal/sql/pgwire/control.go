@@ -7,8 +7,12 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/kv/txn"
 )
+
+// clientContext is that from which every statement's derives.
+var clientContext = txn.ForClient(etcdclient.ForClient(context.Background()))
 
 // finalWriteTimeout bounds the writes of a connection that is being ended.
 const finalWriteTimeout = time.Second
@@ -43,7 +47,7 @@ func (a *control) begin() context.Context {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ctx == nil || a.ctx.Err() != nil {
-		a.ctx, a.cancel = context.WithCancelCause(txn.ForClient(context.Background()))
+		a.ctx, a.cancel = context.WithCancelCause(clientContext)
 	}
 	if a.fatal != nil {
 		a.cancel(a.fatal)

@@ -23,6 +23,8 @@ const (
 	// inspectInterval is how often a waiter looks for dead nodes and for a deadlock. It takes two looks to
 	// find one, which is PostgreSQL's deadlock_timeout.
 	inspectInterval = 500 * time.Millisecond
+	// tenuresTimeout keeps a request from queueing behind others' failing calls to etcd.
+	tenuresTimeout = 10 * time.Second
 )
 
 var (
@@ -241,12 +243,14 @@ func (r *request) nodesConsent(ctx context.Context) bool {
 	if !r.entry.Mode.BlocksWrites() || r.entry.Kind.IsDue() && len(present) == 0 {
 		return true
 	}
-	tenures, err := r.Leases.Tenures(ctx)
+	reading, cancel := context.WithTimeout(ctx, tenuresTimeout)
+	defer cancel()
+	tenures, err := r.tenures.Since(reading, time.Now(), r.Leases.Tenures) // hundreds of requests may be asking
 	if err != nil {
 		return false
 	}
 	if r.entry.Kind.IsDue() {
-		tenures = slices.DeleteFunc(tenures, func(t lease.Tenure) bool {
+		tenures = slices.DeleteFunc(slices.Clone(tenures), func(t lease.Tenure) bool {
 			return !slices.ContainsFunc(present, func(p record) bool { return p.tenure == t.ID })
 		})
 	}

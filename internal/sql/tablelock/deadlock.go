@@ -89,7 +89,7 @@ type deadlockFinder struct {
 // look is called all through the wait. It believes only the waits that two surveys in a row have shown.
 func (f *deadlockFinder) look(ctx context.Context) verdict {
 	previous := f.last
-	f.last, _ = f.surveys.since(ctx, f.looked, f.survey) // it fails only with ctx
+	f.last, _ = f.surveys.Since(ctx, f.looked, f.survey) // it fails only with ctx
 	f.looked = time.Now()
 	lasting := map[activity.PID][]Wait{}
 	for wait := range f.last {

@@ -99,7 +99,7 @@ func (s *Service) apply(update control.Update) {
 
 // reload makes the mirror as new as etcd was at some time after the given one.
 func (s *Service) reload(ctx context.Context, after time.Time) error {
-	_, err := s.reloads.since(ctx, after, func(ctx context.Context) (none struct{}, _ error) {
+	_, err := s.reloads.Since(ctx, after, func(ctx context.Context) (none struct{}, _ error) {
 		reply, err := s.Plane.Get(ctx, recordPrefix, clientv3.WithPrefix())
 		if err != nil {
 			return none, err
@@ -151,7 +151,7 @@ func (s *Service) followTenures() {
 // clearDead removes the records of the nodes whose leases have expired, and reloads the mirror. Waiters
 // call it, so it is also the fallback for a watch that stalls. A failure only prolongs their wait.
 func (s *Service) clearDead(ctx context.Context, after time.Time) {
-	_, _ = s.clears.since(ctx, after, func(ctx context.Context) (none struct{}, _ error) {
+	_, _ = s.clears.Since(ctx, after, func(ctx context.Context) (none struct{}, _ error) {
 		m := s.mirror.Load() // first, so that the tenure of each of its records has begun
 		tenures, err := s.Leases.Tenures(ctx)
 		if err != nil {

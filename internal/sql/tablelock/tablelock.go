@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
@@ -66,9 +67,10 @@ type Service struct {
 	serials atomic.Uint64
 	untidy  chan struct{} // wakes tidy
 
-	reloads shared[struct{}]
-	clears  shared[struct{}]
-	surveys shared[map[Wait]bool]
+	reloads async.Shared[struct{}]
+	clears  async.Shared[struct{}]
+	tenures async.Shared[[]lease.Tenure]
+	surveys async.Shared[map[Wait]bool]
 
 	open    context.Context // ends with Close
 	stop    context.CancelFunc
@@ -86,7 +88,6 @@ type Service struct {
 // Once the node has a lease, the strong locks of others wait for its answers.
 func Start(config Config) *Service {
 	s := &Service{Config: config, slots: quota.New(maxRecords), untidy: make(chan struct{}, 1), owned: map[string]bool{}}
-	s.reloads.turn, s.clears.turn, s.surveys.turn = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.mirror.Store(newMirror(0, nil))
 	s.open, s.stop = context.WithCancel(context.Background())
 	entriesMethod.Handle(s.Transport, s.serveEntries)
@@ -196,29 +197,4 @@ func (s *Service) List(ctx context.Context) (entries []Entry, waits []Wait) {
 		}
 	}
 	return entries, waits
-}
-
-// A shared is a result that is costly to get, and that all of a node's waiters want again and again.
-type shared[T any] struct {
-	turn  chan struct{} // a mutex whose wait can be cancelled
-	began time.Time
-	value T
-}
-
-// since returns a result that get began on after the given time.
-func (s *shared[T]) since(ctx context.Context, after time.Time, get func(context.Context) (T, error)) (value T, err error) {
-	select {
-	case s.turn <- struct{}{}:
-		defer func() { <-s.turn }()
-	case <-ctx.Done():
-		return value, context.Cause(ctx)
-	}
-	if !s.began.After(after) {
-		began := time.Now()
-		if value, err = get(ctx); err != nil {
-			return value, err
-		}
-		s.began, s.value = began, value
-	}
-	return s.value, nil
 }

@@ -14,6 +14,7 @@
 package etcdclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -54,6 +55,8 @@ type Client struct {
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
 
+	clientCalls chan struct{} // has a token for each call under way that is ForClient
+
 	mu      sync.Mutex
 	members []string      // addresses, the preferred one first; never changed in place
 	changed chan struct{} // closed when they are replaced
@@ -81,6 +84,7 @@ type Guard struct {
 func (g Guard) New(via dial.Func, members []string, preferred int, idle time.Duration, isPast func(voters []uint64) bool) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{dial: via, idle: idle, isPast: isPast, guard: g, voters: make(chan []string, 1), cancel: cancel, changed: make(chan struct{}), renewed: make(chan struct{})}
+	c.clientCalls = make(chan struct{}, maxClientCalls)
 	c.SetMembers(members, preferred)
 	c.running.Go(func() { c.keepSession(ctx) })
 	return c
@@ -95,9 +99,17 @@ func (c *Client) Close() {
 // Invoke makes a call. It retries a write only if the write cannot have been applied, or is marked
 // Idempotent. So the outcome of a write that fails is unknown.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	defer admission.Prioritize()()
 	bounded, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()
+	if isForClient(ctx) {
+		select {
+		case c.clientCalls <- struct{}{}:
+			defer func() { <-c.clientCalls }()
+		case <-bounded.Done():
+			return cmp.Or(context.Cause(ctx), errNoTurn())
+		}
+	}
+	defer admission.Prioritize()()
 	request = proto.Clone(request.(proto.Message)) // the caller may send it again
 	addChecksums(request)
 	if err := checkLimits(request.(proto.Message)); err != nil {

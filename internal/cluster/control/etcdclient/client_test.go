@@ -251,3 +251,22 @@ func TestASlowCheckOfTheOnlyVoterFailsNoWrite(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheCallsOfSQLClientsHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	client := etcdclient.New(nil, []string{controltest.Start(t).Address}, 0, etcdclient.CheckInterval, nil)
+	t.Cleanup(client.Close)
+	kv, endOne := pb.NewKVClient(client), etcdclient.UseAllClientCalls(client)
+	if _, err := kv.Put(etcdclient.ForClient(t.Context()), &pb.PutRequest{Key: read.Key}); !pgerr.Is(err, pgerr.CannotConnectNow) {
+		t.Errorf("a write that had no turn: %v", err)
+	}
+	if reply, err := kv.Range(t.Context(), read); err != nil || reply.Count != 0 {
+		t.Errorf("the node's own read: %v, %v", reply, err)
+	}
+	endOne()
+	for range 2 {
+		if _, err := kv.Range(etcdclient.ForClient(t.Context()), read); err != nil {
+			t.Error(err)
+		}
+	}
+}
