@@ -473,6 +473,7 @@ This page is generated. [README.md](README.md) says how.
 | [2534](2534-a-snapshot-lost-with-the-lease.md) | A statement that lost its snapshot with its node's lease was told not to retry | current |
 | [3004](3004-a-snapshot-lost-between-statements.md) | A block that lost its snapshot between two statements was told not to retry | current |
 | [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
+| [4862](4862-waiters-share-one-copy-of-a-queue.md) | Waiters share one copy of a lock's queue, and clients get a ration of etcd | current |
 
 ### Bugs that independent checks found
 
@@ -522,7 +523,7 @@ This page is generated. [README.md](README.md) says how.
 | [3201](3201-a-duplicate-of-a-locked-row.md) | A duplicate of a row that the statement had locked was called a conflict | current |
 | [3327](3327-a-setting-stopped-the-recheck.md) | A subquery that read a setting was not checked again as a join | current |
 | [3365](3365-skip-locked-passes-an-overdue-commit.md) | A scan with SKIP LOCKED waited for an overdue commit | current |
-| [3385](3385-one-cut-link.md) | One cut link fails statements | current |
+| [3385](3385-one-cut-link.md) | One cut link fails statements | superseded by [4861](4861-a-detour-around-a-cut-link.md) |
 | [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
 
 ## Foreign keys and constraints
@@ -1173,6 +1174,7 @@ This page is generated. [README.md](README.md) says how.
 | [73](073-test-message-and-fsync-counts.md) | Test the counts of messages and fsyncs, and batch idle Raft traffic by peer | current |
 | [154](154-udp-on-quiet-connections.md) | Send small batches by UDP on quiet connections | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
 | [155](155-shared-raft-connection.md) | Share one connection for Raft between a pair of nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [4861](4861-a-detour-around-a-cut-link.md) | Reach a peer through a third node while its link is cut | current |
 
 ## The CPU cost of a request
 
