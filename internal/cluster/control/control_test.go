@@ -153,6 +153,18 @@ func TestWatchDeliversTheStateThenItsChanges(t *testing.T) {
 	}
 }
 
+func TestSignalComesOnceItIsListeningAndAfterEachChange(t *testing.T) {
+	t.Parallel()
+	p := controltest.Start(t).Join(control.Config{})
+	woken := make(chan struct{}, 10)
+	defer async.Spawn(func(ctx context.Context) { p.Signal(ctx, "k/", func() { woken <- struct{}{} }) })()
+	<-woken
+	must(p.Put(t.Context(), "k/a", "1"))
+	<-woken
+	must(p.Delete(t.Context(), "k/a"))
+	<-woken
+}
+
 func TestWatchResetsAfterLostHistory(t *testing.T) {
 	t.Parallel()
 	p := controltest.Start(t).Join(control.Config{})

@@ -46,6 +46,21 @@ func (p *Plane) Watch(ctx context.Context, prefix string, apply func(Update)) {
 	}
 }
 
+// Signal calls wake whenever something under a prefix may have changed, until ctx ends. The first call comes once it
+// would notice any further change. It is for short waits: if anything at all is written between Watch's
+// read and its stream, etcd serves that stream only at its next catch-up, up to 100 ms later.
+func (p *Plane) Signal(ctx context.Context, prefix string, wake func()) {
+	for {
+		p.follow(ctx, prefix, fromNow, func(Update) { wake() })
+		if !async.Sleep(ctx, Jitter(p.ScaleInterval(retryInterval))) {
+			return
+		}
+	}
+}
+
+// fromNow has follow begin at its member's present revision, with an empty Update.
+const fromNow = -1
+
 // load applies the whole state, and returns its revision, or 0 on failure.
 func (p *Plane) load(ctx context.Context, prefix string, apply func(Update)) int64 {
 	reply, err := p.Get(ctx, prefix, clientv3.WithPrefix())
@@ -92,7 +107,7 @@ func (p *Plane) follow(ctx context.Context, prefix string, revision int64, apply
 			changes = append(changes, Change{Key: strings.TrimPrefix(string(kv.Key), keyPrefix), Value: kv.Value,
 				Revision: revision, Version: kv.Version, Deleted: event.Type == mvccpb.DELETE})
 		}
-		if len(changes) > 0 {
+		if len(changes) > 0 || revision == fromNow {
 			apply(Update{Revision: revision, Changes: changes})
 		}
 	}

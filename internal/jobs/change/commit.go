@@ -12,7 +12,6 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/table"
@@ -225,7 +224,7 @@ func (js *Jobs) awaitReady(ctx context.Context, id JobID) (job, error) {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	changed := make(chan struct{}, 1)
-	go js.Plane.Watch(watching, id.key(activePrefix), func(control.Update) { wake(changed) })
+	go js.Plane.Signal(watching, id.key(activePrefix), func() { wake(changed) })
 	for heard := time.Now(); ; {
 		switch j, err := js.load(ctx, id); {
 		case err == nil && j.Error != nil:

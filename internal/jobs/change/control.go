@@ -22,11 +22,7 @@ func (js *Jobs) Wait(ctx context.Context, id JobID) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	ended := make(chan struct{}, 1)
-	go js.Plane.Watch(watching, id.key(endedPrefix), func(update control.Update) {
-		if len(update.Changes) > 0 {
-			wake(ended)
-		}
-	})
+	go js.Plane.Signal(watching, id.key(endedPrefix), func() { wake(ended) })
 	for heard := time.Now(); ; {
 		switch j, err := js.load(ctx, id); {
 		case err == nil && j.ended() && j.Error != nil:
