@@ -137,6 +137,9 @@ func (o *owner) buildsOn(table catalog.TableID) (builds int) {
 }
 
 func (r *run) definition(ctx context.Context, j job) (*catalog.Table, *catalog.Index, error) {
+	if schema := r.Leases.Latest(); schema.Version == j.Version {
+		return j.indexIn(schema)
+	}
 	schema, err := r.Leases.Newest(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -2,11 +2,13 @@ package change
 
 import (
 	"context"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
 )
@@ -66,24 +68,37 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	return err
 }
 
-// recordFormers keeps what a restore needs of the moments before an edit. It reads the counters once the records' time
+// formers returns what a restore needs of the moments before an edit. It reads the counters once the records' time
 // has passed, so they are beyond every value that has committed by then.
-func (p *publisher) recordFormers(ctx context.Context, edit *catalog.Edit, now base.Timestamp) error {
+func (p *publisher) formers(ctx context.Context, edit *catalog.Edit, now base.Timestamp) ([]catalog.Former, error) {
 	formers, sequences := edit.Formers(p.schema, now), edit.Redirected(p.schema)
 	if len(formers)+len(sequences) == 0 {
-		return nil
+		return nil, nil
 	}
 	if err := p.Clock.WaitPast(ctx, now); err != nil {
-		return err
+		return nil, err
 	}
 	positions, err := catalog.Positions(ctx, p.Plane, sequences)
-	if err != nil {
-		return err
-	}
 	for _, position := range positions {
 		formers = append(formers, catalog.Former{At: now, Counter: &position})
 	}
-	return history.Store(formers, p.whileCurrent(ctx))
+	return formers, err
+}
+
+// withFormers adds to a version's writes those of its formers for which they have ample room. It stores the others now.
+func (p *publisher) withFormers(ctx context.Context, version []clientv3.Op, formers []catalog.Former) ([]clientv3.Op, error) {
+	err := history.Store(formers, func(ops ...clientv3.Op) error {
+		joined, size := slices.Concat(version, ops), 0
+		for _, op := range joined {
+			size += len(op.KeyBytes()) + len(op.ValueBytes())
+		}
+		if len(joined) > etcdclient.MaxTxnOps || size > batchBytes {
+			return p.whileCurrent(ctx)(ops...)
+		}
+		version = joined
+		return nil
+	})
+	return version, err
 }
 
 // whileCurrent returns a function that commits writes, unless another version has been published.

@@ -138,7 +138,7 @@ func (p *publisher) gather(batch []*proposal, limit int) []*proposal {
 func (p *publisher) checkCurrent(ctx context.Context, batch []*proposal) error {
 	var conditions []clientv3.Cmp
 	for _, m := range batch {
-		if m.job.started() {
+		if m.job.started() && m.job.Version != p.schema.Version { // with that version, it has made no later transition
 			conditions = append(conditions, m.job.unchanged())
 		}
 	}
@@ -201,7 +201,8 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 				edit.SetFoundedBefore7()
 			}
 		}
-		if err := p.recordFormers(ctx, edit, now.Latest); err != nil {
+		formers, err := p.formers(ctx, edit, now.Latest)
+		if err != nil {
 			return moved, err
 		}
 		if err := p.recordHistory(ctx, edit, pending, now.Latest); err != nil {
@@ -211,7 +212,10 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 		if err != nil {
 			return moved, err
 		}
-		ops, p.schema = append(ops, version...), edit.Schema()
+		if ops, err = p.withFormers(ctx, append(ops, version...), formers); err != nil {
+			return moved, err
+		}
+		p.schema = edit.Schema()
 	}
 	// With no ops at all, this still finds out whether the schema was stale.
 	revision, err := p.write(ctx, conditions, ops...)
