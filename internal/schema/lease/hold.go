@@ -39,10 +39,11 @@ type grant struct {
 	retired   atomic.Bool  // it gives no more holds
 	confirmed atomic.Bool  // see confirmGrant
 	idle      chan struct{}
+	erased    chan struct{} // see giveBack
 }
 
 func newGrant(schema *catalog.Schema) *grant {
-	return &grant{schema: schema, idle: make(chan struct{}, 1)}
+	return &grant{schema: schema, idle: make(chan struct{}, 1), erased: make(chan struct{}, 1)}
 }
 
 func (g *grant) endsAt() base.Timestamp { return base.Timestamp(g.end.Load()) }

@@ -355,7 +355,7 @@ func TestLeasesOfDeadNodesAreDeleted(t *testing.T) {
 	}
 	done, _ := c.settle(h, c.publish())
 	c.await(done)
-	if left, _, err := h.read(t.Context(), versionPrefix(c.schema.Version)); len(left) > 0 || err != nil {
+	if left, _, err := h.read(t.Context(), versions{to: c.schema.Version}); len(left) > 0 || err != nil {
 		t.Errorf("%d records are left: %v", len(left), err)
 	}
 }

@@ -34,27 +34,37 @@ func (h *Holder) key(g *grant, end base.Timestamp) string {
 	return fmt.Sprintf(keyFormat, g.schema.Version, h.plane.Self(), h.process+g.serial, int64(end))
 }
 
-// record writes a lease, in place of this process's shorter ones on that
-// version. It reports false if the version is no longer current.
+// record writes a lease, in place of this process's shorter ones on that version, and of those
+// that it has released. It reports false if the version is no longer current.
 func (h *Holder) record(ctx context.Context, g *grant, r Record) (bool, error) {
 	key := h.key(g, r.End)
-	reply, err := h.plane.IdempotentTxn(ctx).If(catalog.IsCurrent(r.Version)).Then(
+	ops := []clientv3.Op{
 		clientv3.OpDelete(h.key(g, 0), clientv3.WithRange(key)),
 		clientv3.OpPut(key, strconv.FormatInt(int64(r.OldestSnapshot), 10)),
 		clientv3.OpPut(h.tenureKey(), ""),
 		clientv3.OpGet(h.tenureKey()),
-	).Commit()
+	}
+	released := h.ledger.unerased(r.Version)
+	for _, old := range released {
+		ops = append(ops, h.erasure(old))
+	}
+	reply, err := h.plane.IdempotentTxn(ctx).If(catalog.IsCurrent(r.Version)).Then(ops...).Commit()
 	if err != nil || !reply.Succeeded {
 		return false, err
 	}
+	h.ledger.noteErased(released...)
 	raise(&h.tenure, reply.Responses[3].GetResponseRange().Kvs[0].CreateRevision)
 	return true, nil
 }
 
 // erase removes this process's leases on a version.
 func (h *Holder) erase(ctx context.Context, g *grant) error {
-	_, err := h.plane.IdempotentTxn(ctx).Then(clientv3.OpDelete(h.key(g, 0), clientv3.WithRange(h.key(g, 1<<63-1)))).Commit()
+	_, err := h.plane.IdempotentTxn(ctx).Then(h.erasure(g)).Commit()
 	return err
+}
+
+func (h *Holder) erasure(g *grant) clientv3.Op {
+	return clientv3.OpDelete(h.key(g, 0), clientv3.WithRange(h.key(g, 1<<63-1)))
 }
 
 func parseRecord(key, value []byte) (r Record, err error) {

@@ -63,7 +63,7 @@ func (h *Holder) Tenures(ctx context.Context) ([]Tenure, error) {
 		return nil, err
 	}
 	// A lease that is granted after this read changes its tenure's key, and so makes Revoke do nothing.
-	records, passed, err := h.readAndExpire(ctx, clientv3.GetPrefixRangeEnd(prefix))
+	records, passed, err := h.readAndExpire(ctx, everyVersion)
 	if err != nil {
 		return nil, err
 	}
