@@ -6,7 +6,8 @@
 // even if a node pauses at the worst moment. Three guards keep it:
 //
 //  1. Grant, here. Only the current version can be leased or renewed, and
-//     version v+2 is published only when no lease on v is left.
+//     version v+2 is published only when no lease on v is left. Each has expired, or
+//     its node has released it (release.go).
 //  2. Deadline, in package shard. A write carries the end of its lease, and the
 //     shard refuses to commit it later. A check on the node would not do: a
 //     pause can follow any check.
