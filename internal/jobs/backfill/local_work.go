@@ -240,6 +240,7 @@ func (local *localWork) run(ctx context.Context, id taskID, t *task, hasSSTSet b
 	w.times.Throttled += w.pace.Throttled()
 	t.result.Times = w.times
 	w.times.export(id.kind)
+	slog.Debug("backfill: a task ended", "index", local.id.Index, "kind", id.kind.String(), "shard", id.shard, "times", w.times, "error", t.err)
 	if id.kind == loadTask && t.err == nil {
 		local.verifyEarly(id.shard, t.result.HasSSTSet)
 	}

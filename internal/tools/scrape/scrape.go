@@ -18,7 +18,7 @@ const timeout = 30 * time.Second
 
 // Metrics returns the counters and gauges of a node, which is given by its connection string or,
 // without TLS, by its URL. Each is there under its name, summed over its labels, and for each
-// label as name{label="value"}. A histogram counts its observations.
+// label as name{label="value"}. A histogram counts its observations, and for each label has its name_sum and name_bucket too.
 func Metrics(ctx context.Context, node string) (map[string]float64, error) {
 	return MetricsOf(ctx, nodehttp.Node{DSN: node})
 }
@@ -43,6 +43,12 @@ func MetricsOf(ctx context.Context, node nodehttp.Node) (map[string]float64, err
 			sums[name] += value
 			for _, label := range m.Label {
 				sums[fmt.Sprintf("%s{%s=%q}", name, label.GetName(), label.GetValue())] += value
+				if h := m.Histogram; h != nil {
+					sums[fmt.Sprintf("%s_sum{%s=%q}", name, label.GetName(), label.GetValue())] += h.GetSampleSum()
+					for _, b := range h.Bucket {
+						sums[fmt.Sprintf(`%s_bucket{%s=%q,le="%g"}`, name, label.GetName(), label.GetValue(), b.GetUpperBound())] += float64(b.GetCumulativeCount())
+					}
+				}
 			}
 		}
 	}
