@@ -4,7 +4,7 @@
 # Run the same command on every machine, by whatever means you have. Each does its
 # own part; a step is the coordinator's alone, and the others return at once.
 #
-#   bench/fleet.sh OUT up HOSTS INDEX DATA   start this machine's node and client
+#   bench/fleet.sh OUT up HOSTS INDEX DATA   start this machine's node, client and floor
 #   bench/fleet.sh OUT init                  found the cluster, once every machine is up
 #   bench/fleet.sh OUT node                  start the node again, after a crash
 #   bench/fleet.sh OUT ready                 wait until the whole cluster serves
@@ -39,7 +39,7 @@ if [[ $command == up ]]; then
 	# These may be given in the environment of "up".
 	: "${LEDGERLINE:=$(dirname "$0")/../bin/ledgerline}"
 	: "${SHARDS:=$((2 * ${#hosts[@]}))}" "${MEMORY:=4GB}" "${NODE_FLAGS:=}"
-	: "${PORT:=5433}" "${CLIENT_PORT:=$((PORT + 1))}" "${LISTEN:=0.0.0.0}"
+	: "${PORT:=5433}" "${CLIENT_PORT:=$((PORT + 1))}" "${FLOOR_PORT:=$((PORT + 2))}" "${LISTEN:=0.0.0.0}"
 	: "${CONNECTIONS:=128}" # of each client
 	: "${SPARED:=0}"        # how many of the last machines run no client, and may be made to fail
 	# With OVERFLOW, a client whose own node is slow also uses that many others. Set it where some machines
@@ -49,7 +49,7 @@ if [[ $command == up ]]; then
 	#   ledgerline certs init --dir CERTS && ledgerline certs node 127.0.0.1 HOST... --dir CERTS
 	: "${CERTS:=}"
 	LEDGERLINE=$(realpath "$LEDGERLINE") CERTS=${CERTS:+$(realpath "$CERTS")}
-	declare -p hosts index data LEDGERLINE SHARDS MEMORY NODE_FLAGS PORT CLIENT_PORT LISTEN CONNECTIONS SPARED OVERFLOW CERTS >"$out/settings"
+	declare -p hosts index data LEDGERLINE SHARDS MEMORY NODE_FLAGS PORT CLIENT_PORT FLOOR_PORT LISTEN CONNECTIONS SPARED OVERFLOW CERTS >"$out/settings"
 fi
 [[ -e $out/settings ]] || fail "$out has no settings: begin with up"
 source "$out/settings"
@@ -65,7 +65,8 @@ if [[ $CERTS ]]; then
 	security=(--certs "$CERTS")
 fi
 dsn_of() { echo "postgres://ledgerline@$1:$PORT/ledgerline?$tls"; }
-own_dsn=$(dsn_of "${LISTEN/#0.0.0.0/127.0.0.1}")
+own_host=${LISTEN/#0.0.0.0/127.0.0.1}
+own_dsn=$(dsn_of "$own_host")
 
 # daemon NAME ARGUMENTS... runs ledgerline in the background, unless NAME still runs.
 daemon() {
@@ -84,7 +85,12 @@ start_node() {
 start_client() {
 	local others=() i
 	for ((i = 1; i <= OVERFLOW && i < clients; i++)); do others+=(--overflow-dsn "$(dsn_of "${hosts[(index + i) % clients]}")"); done
-	daemon client workload client --listen "$LISTEN:$CLIENT_PORT" --dsn "$own_dsn" "${others[@]}"
+	daemon client workload client --listen "$LISTEN:$CLIENT_PORT" --dsn "$own_dsn" --floor "$own_host:$FLOOR_PORT" "${others[@]}"
+}
+
+start_floor() {
+	mkdir -p "$data"
+	daemon floor workload floor --listen "$LISTEN:$FLOOR_PORT" --servers "$(list "${hosts[@]/%/:$FLOOR_PORT}")" --index "$index" --dir "$data"
 }
 
 await_cluster() {
@@ -132,11 +138,12 @@ step() {
 case $command in
 up)
 	start_node
+	((${#hosts[@]} < 3)) || start_floor
 	((index >= clients)) || start_client
 	;;
 init) ((index != coordinator)) || "$LEDGERLINE" init --addr "${hosts[index]}:$PORT" ${CERTS:+--certs "$CERTS"} ;;
 node) start_node ;;
-down) for name in client node; do ! running $name || kill "$(<"$out/$name.pid")"; done ;;
+down) for name in client floor node; do ! running $name || kill "$(<"$out/$name.pid")"; done ;;
 load) load "$@" ;;
 ready) ((index != coordinator)) || await_cluster "$@" ;;
 show) ((index != coordinator)) || find "$out" -name '[0-9][0-9]-*.txt' | sort | tail -n "${1:-1}" | xargs -r cat ;;

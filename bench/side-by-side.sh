@@ -22,7 +22,7 @@ side() {
 		postgres) system=postgres settings=(CONNECTIONS=32) ;;
 		esac
 		local mine=$results/loaded-$round-$1 other=$results/loaded-$round-$((1 - $1))
-		env "${settings[@]}" RUNS=1 PORT=$((PORT + 100 * $1)) RESULTS="$results/$round-side$1-$name" \
+		env "${settings[@]}" RUNS=1 SERIES=own CONTROLS=false PORT=$((PORT + 100 * $1)) RESULTS="$results/$round-side$1-$name" \
 			AFTER_LOAD="touch '$mine'; until test -e '$other'; do sleep 0.1; done" \
 			taskset -c "${sides[$1]}" bench/tallow.sh "$system" -- "${run_flags[@]}" >"$results/$round-side$1-$name.log" 2>&1 || true
 		touch "$mine" # so that a failed load does not hold up the other side

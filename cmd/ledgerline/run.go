@@ -20,6 +20,8 @@ import (
 	"ledgerline/internal/tools/workload/report"
 )
 
+var errWrongAnswer = errors.New("the database gave a wrong answer")
+
 func runCommand() *cobra.Command {
 	var options workload.RunOptions
 	var to outputs
@@ -59,6 +61,7 @@ func stepCommand() *cobra.Command {
   ping       a bare round trip between the clients
   peak       the highest rate that is held, searching from --rate
   traffic    traffic alone, flat out unless --rate is given
+  floor      the same, sent to the floor in place of the database
   tallow     before, during and after a build, and the drop if the stale index is there
   duplicate  a unique build that one duplicate on --shard must undo
   audit      every acknowledged write is there, and each index equals the table
@@ -92,10 +95,11 @@ func addRunFlags(flags *pflag.FlagSet, options *workload.RunOptions, to *outputs
 	flags.IntVar(&options.Writes, "writes", workload.TallowWrites, "the `percent` of requests that write")
 	flags.Float64Var(&options.Busiest, "busiest", orders.TallowBusiest, "the `percent` of requests that go to the busiest order")
 	flags.IntVar(&options.Connections, "connections", 64, "how many connections, in all")
-	flags.IntVar(&options.MaxConnections, "max-connections", 0, "when sending flat out for the peak, double the connections up to this many, while that raises it")
+	flags.IntVar(&options.MaxConnections, "max-connections", 0, "when sending flat out for the peak, double the connections up to this many, and keep the best number")
 	flags.DurationVar(&options.WarmUp, "warm-up", 5*time.Second, "how long to warm up")
 	flags.DurationVar(&options.Before, "before", 30*time.Second, "how long to measure before the build")
-	flags.DurationVar(&options.After, "after", 10*time.Second, "how long to measure after the build")
+	flags.DurationVar(&options.After, "after", 20*time.Second, "how long to measure between the build and the drop")
+	flags.BoolVar(&options.AwaitCollection, "await-collection", false, "warm up until a random time after garbage collection has begun")
 	flags.DurationVar(&options.SameMix, "same-mix", 0, "how long to measure between the build and \"after\", with no request that reads the new index")
 	flags.DurationVar(&options.Ceiling, "ceiling", report.DefaultCeiling, "the limit on p99 in every phase")
 	flags.DurationVar(&options.Timeout, "timeout", workload.DefaultTimeout, "when to give up, and report what was measured")
@@ -130,14 +134,14 @@ func (to outputs) publish(result *report.Run, out io.Writer) error {
 		err = errors.Join(err, os.WriteFile(to.plot, result.Plot(), 0o644))
 	}
 	if !result.Correct {
-		err = errors.Join(err, errors.New("the database gave a wrong answer"))
+		err = errors.Join(err, errWrongAnswer)
 	}
 	return err
 }
 
 func clientCommand() *cobra.Command {
 	var dsns []string
-	var address string
+	var address, floor string
 	var overflow []string
 	var untilEOF bool
 	command := &cobra.Command{
@@ -161,12 +165,13 @@ It prints the address that it listens at. Anybody who reaches that can steer the
 					cancel()
 				}()
 			}
-			return workload.ServeClient(ctx, listener, dsns, overflow)
+			return workload.ServeClient(ctx, listener, dsns, overflow, floor)
 		},
 	}
 	addDSNFlag(command.Flags(), &dsns)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:0", "the `address` to listen at")
 	command.Flags().Var(&dsnList{dsns: &overflow}, "overflow-dsn", "nodes that get half of the connections, and requests only while the other half is busy")
+	command.Flags().StringVar(&floor, "floor", "", "the `address` of a \"workload floor\", for the step of that name")
 	command.Flags().BoolVar(&untilEOF, "until-eof", false, "exit when standard input ends")
 	return command
 }

@@ -55,6 +55,7 @@ var errNoShare = errors.New("it has no share")
 type client struct {
 	ctx     context.Context
 	dsns    []string
+	floor   string // its address, if there is one
 	alarm   *alarm
 	backlog chan request
 
@@ -89,7 +90,8 @@ type Assignment struct {
 // ServeClient makes this process a client of the given nodes until ctx ends. It takes commands
 // from the coordinator that connected last, and sends traffic only while that is connected.
 // The nodes of overflow get requests only while all its connections to those of dsns are busy.
-func ServeClient(ctx context.Context, listener net.Listener, dsns, overflow []string) error {
+// floor is the address of a server of package floor, or "".
+func ServeClient(ctx context.Context, listener net.Listener, dsns, overflow []string, floor string) error {
 	runtime.GOMAXPROCS(min(clientThreads, (runtime.GOMAXPROCS(0)+1)/2))
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	alarm, err := newAlarm()
@@ -97,10 +99,11 @@ func ServeClient(ctx context.Context, listener net.Listener, dsns, overflow []st
 		return err
 	}
 	defer alarm.Close()
-	c := &client{ctx: ctx, dsns: dsns, alarm: alarm, backlog: make(chan request, maxBacklog)}
+	c := &client{ctx: ctx, dsns: dsns, floor: floor, alarm: alarm, backlog: make(chan request, maxBacklog)}
 	if len(overflow) > 0 {
 		c.overflow, c.near = overflow, make(chan request)
 	}
+	go c.monitor()
 	var control sync.Mutex
 	var coordinator net.Conn
 	for {
@@ -170,6 +173,7 @@ func (s *Session) Assign(a Assignment, known *bool) error {
 	defer cancel()
 	for ; s.senders < a.Connections; s.senders++ {
 		sender := &sender{dsns: s.dsns, node: int(a.Part)*a.Connections + s.senders, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+		sender.floorAddress = s.floor
 		if s.senders%2 == 0 {
 			sender.near = s.near
 		} else if s.overflow != nil {

@@ -5,17 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"ledgerline/internal/tools/nodehttp"
-	"ledgerline/internal/tools/scrape"
 	"ledgerline/internal/tools/workload/report"
 )
 
-const (
-	// freePoll is how often the nodes are asked whether a dropped index's space is free.
-	freePoll = 500 * time.Millisecond
-	// freeTimeout is how long after the retention that may take.
-	freeTimeout = 2 * time.Minute
-)
+// freeTimeout is how long after the retention a dropped index's space may take to be free.
+const freeTimeout = 2 * time.Minute
 
 // A dropStatus is what the nodes' metrics say about dropped indexes.
 type dropStatus struct {
@@ -23,18 +17,13 @@ type dropStatus struct {
 	removed, pending float64
 }
 
-// readDropStatus leaves out a node that does not answer.
-func (c *coordinator) readDropStatus(ctx context.Context) (s dropStatus) {
-	const maxAsked = 8 // in a large cluster they stand for all
-	for _, address := range c.server.nodes[:min(len(c.server.nodes), maxAsked)] {
-		ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-		metrics, _ := scrape.MetricsOf(ctx, nodehttp.Node{DSN: c.DSNs[0], Address: address})
-		cancel()
-		s.retention = max(s.retention, time.Duration(metrics["ledgerline_retention_seconds"]*float64(time.Second)))
-		s.removed += metrics["ledgerline_store_discards_total"]
-		s.pending += metrics["ledgerline_store_pending_discards"]
+func (c *coordinator) readDropStatus(ctx context.Context) dropStatus {
+	sums, answers := c.askNodes(ctx)
+	return dropStatus{
+		retention: time.Duration(sums["ledgerline_retention_seconds"] / float64(max(answers, 1)) * float64(time.Second)),
+		removed:   sums["ledgerline_store_discards_total"],
+		pending:   sums["ledgerline_store_pending_discards"],
 	}
-	return s
 }
 
 // freeingParts returns the phases that follow the drop, until its space is free. They are wanted only with a
@@ -51,7 +40,7 @@ func (c *coordinator) freeingParts(ctx context.Context, dropping bool) (retain, 
 func (c *coordinator) awaitFree(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, freeTimeout, fmt.Errorf("the dropped index's space was not free after %v", freeTimeout))
 	defer cancel()
-	for last := c.beforeDrop; sleep(ctx, freePoll) == nil; {
+	for last := c.beforeDrop; sleep(ctx, metricsPoll) == nil; {
 		now := c.readDropStatus(ctx)
 		if now == last && now.removed > c.beforeDrop.removed && now.pending == 0 {
 			return nil

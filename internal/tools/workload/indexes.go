@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"ledgerline/internal/tools/workload/orders"
+	"ledgerline/internal/tools/workload/report"
 )
 
 type index struct {
@@ -27,12 +28,12 @@ type Variant string
 
 // The variants.
 const (
-	Plain      Variant = "plain"      // the main job
-	Unique     Variant = "unique"     // a unique index that serves the same queries
-	Duplicates Variant = "duplicates" // a unique index that must fail, on a single pair of rows
-	Empty      Variant = "empty"      // an index on an empty table: the fixed cost
-	Three      Variant = "three"      // the plain index and two more, all begun at once
-	Control    Variant = "control"    // no build and no drop: how often noise alone counts as harm
+	Plain      Variant = "plain"               // the main job
+	Unique     Variant = "unique"              // a unique index that serves the same queries
+	Duplicates Variant = "duplicates"          // a unique index that must fail, on a single pair of rows
+	Empty      Variant = "empty"               // an index on an empty table: the fixed cost
+	Three      Variant = "three"               // the plain index and two more, all begun at once
+	Control    Variant = report.ControlVariant // no build and no drop: how often noise alone counts as harm
 )
 
 const emptyTable = "orders_empty"

@@ -21,7 +21,8 @@ func (c *coordinator) phase(ctx context.Context, name string, rate float64, leas
 	}
 	c.closePhase()
 	began := time.Now()
-	spec := PhaseSpec{Number: len(c.result.Phases), Rate: rate / float64(len(live)), Writes: c.Writes, Busiest: c.Busiest, ByBuyer: c.byBuyer && name != report.SameMix}
+	spec := PhaseSpec{Number: len(c.result.Phases), Rate: rate / float64(len(live)), Writes: c.Writes, Busiest: c.Busiest, ToFloor: c.toFloor}
+	spec.ByBuyer = c.byBuyer && name != report.SameMix
 	c.result.Phases = append(c.result.Phases, report.Phase{Name: name, Began: began, Offered: rate})
 	select {
 	case <-startCall[struct{}](live, "Begin", c.ClientTimeout, same(spec), nil):
@@ -69,6 +70,9 @@ type phaseCollector struct {
 }
 
 func (g *phaseCollector) add(r *remote, outcome *Outcome) {
+	for i := range outcome.Stats.Examples {
+		outcome.Stats.Examples[i] += ", by " + r.address
+	}
 	g.stats.Merge(&outcome.Stats)
 	host := outcome.Host
 	for _, node := range outcome.Nodes {

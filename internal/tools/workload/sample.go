@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ import (
 
 // scrapeTimeout bounds the wait for the metrics of a node that is paused.
 const scrapeTimeout = 2 * time.Second
+
+// monitorInterval is how often a monitoring system would read the metrics, which costs the nodes something.
+const monitorInterval = 15 * time.Second
 
 const megabyte = 1 << 20
 
@@ -58,6 +62,17 @@ func startSample(ctx context.Context, dsn string, addresses []string) func() sam
 	return func() sample {
 		taking.Wait()
 		return s
+	}
+}
+
+// monitor reads the metrics of the nodes that the client watches, while it sends traffic.
+func (c *client) monitor() {
+	for pause := rand.N(monitorInterval); sleep(c.ctx, pause) == nil; pause = monitorInterval {
+		c.mu.Lock()
+		if c.current != nil && !c.current.ended.Load() {
+			startSample(c.ctx, c.dsns[0], c.watched)
+		}
+		c.mu.Unlock()
 	}
 }
 
@@ -109,7 +124,7 @@ func (n nodeSample) since(earlier nodeSample, cpuSeconds float64) NodeUse {
 		switch rise := value - earlier.metrics[full]; {
 		case isRole && value > 0:
 			use.Holds = append(use.Holds, strings.TrimSuffix(role, `"}`))
-		case ours && rise > 0 && (strings.Contains(name, "_total") || slices.Contains(countedHistograms, name)):
+		case ours && rise > 0 && (strings.Contains(name, "_total") || isCountedHistogram(name)):
 			use.Counters[name] = rise
 		}
 	}
@@ -125,7 +140,9 @@ func (n nodeSample) since(earlier nodeSample, cpuSeconds float64) NodeUse {
 	return use
 }
 
-var countedHistograms = []string{"sql_statement_seconds", "raftlog_sync_seconds"}
+func isCountedHistogram(name string) bool {
+	return name == "raftlog_sync_seconds" || strings.HasPrefix(name, "sql_statement_seconds") || strings.HasPrefix(name, "stage_seconds")
+}
 
 func usageOf(counters map[string]float64, cpuSeconds float64) *report.Usage {
 	return &report.Usage{

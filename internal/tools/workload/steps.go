@@ -31,6 +31,7 @@ var steps = map[string][]stage{
 	"ping":      {(*coordinator).ping},
 	"peak":      {(*coordinator).needRate, (*coordinator).ramp},
 	"traffic":   {(*coordinator).traffic},
+	"floor":     {(*coordinator).floorTraffic},
 	"tallow":    {(*coordinator).needRate, (*coordinator).dropBuildTarget, (*coordinator).changeIndexes},
 	"duplicate": {(*coordinator).needRate, (*coordinator).duplicate},
 	"audit":     {(*coordinator).audit},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -48,7 +49,7 @@ type plot struct {
 func (r *Run) Plot() []byte {
 	p := &plot{lowest: -1, highest: math.Ceil(math.Log10(r.CeilingMillis))}
 	for i := range r.Phases {
-		if phase := &r.Phases[i]; phase.judged() {
+		if phase := &r.Phases[i]; slices.Contains(judgedPhases, phase.Name) {
 			p.phases = append(p.phases, phase)
 			p.seconds += phase.Seconds
 			p.highest = max(p.highest, math.Ceil(math.Log10(max(phase.Reads.WorstSecond, phase.Writes.WorstSecond))))

@@ -7,13 +7,14 @@ import (
 	"time"
 )
 
-// The phases of a run, in order. All count for right answers; those from Before
-// to Drop count for latency too. The two peaks run flat out.
+// The phases of a run, in order. All count for right answers; judgedPhases
+// count for latency too. The two peaks run flat out.
 const (
 	Peak      = "peak"
 	WarmUp    = "warm-up"
 	Before    = "before"
 	During    = "during"
+	Settle    = "settle"   // the index is readable, and the nodes end the build's own work
 	SameMix   = "same mix" // after the build, but with no request that reads the new index: what its upkeep costs
 	After     = "after"
 	Drop      = "drop"
@@ -22,17 +23,6 @@ const (
 	Failing   = "failing" // a unique build that must fail, if one was asked for
 	PeakAfter = "peak after"
 	Steady    = "steady" // traffic alone, as a step of its own
-)
-
-// What "unharmed" means. A change may raise p99 by the factor or by the
-// margin, whichever is more.
-const (
-	harmFactor       = 1.25
-	harmMarginMillis = 2.0
-	heldShare        = 0.98 // of the offered rate; the rest allows for requests at a phase's boundaries
-
-	// DefaultCeiling bounds p99 in every phase, on one machine.
-	DefaultCeiling = 20 * time.Millisecond
 )
 
 // A Run is the result of one run of the benchmark, or of one step of it.
@@ -127,17 +117,15 @@ func (u *Usage) Less(scale float64, other *Usage) *Usage {
 }
 
 // Phase returns the named phase, or nil if the run had none.
-func (r *Run) Phase(name string) *Phase {
-	for i := range r.Phases {
-		if r.Phases[i].Name == name {
-			return &r.Phases[i]
+func (r *Run) Phase(name string) *Phase { return findPhase(r.Phases, name) }
+
+func findPhase(phases []Phase, name string) *Phase {
+	for i := range phases {
+		if phases[i].Name == name {
+			return &phases[i]
 		}
 	}
 	return nil
-}
-
-func (p *Phase) judged() bool {
-	return p.Name == Before || p.Name == During || p.Name == After || p.Name == Drop || p.Name == Free
 }
 
 // Judge decides whether a run that has ended was correct, and its traffic unharmed.
@@ -153,31 +141,10 @@ func (r *Run) Judge() {
 		if p.Wrong > 0 {
 			r.Errors = append(r.Errors, fmt.Sprintf("%s: %d wrong answers", p.Name, p.Wrong))
 		}
-		if !p.judged() {
-			continue
-		}
-		if p.Failed > 0 {
-			r.harm("%s: %d requests failed", p.Name, p.Failed)
-		}
-		// Each client process may lose one request at the boundary of a phase.
-		if p.Unsent > 0 || p.Rate+float64(r.Processes)/p.Seconds < heldShare*r.Rate {
-			r.harm("%s: %.0f requests a second were answered, of %.0f offered", p.Name, p.Rate, r.Rate)
-		}
-		r.judgeLatency(p.Name, "reads", p.Reads.P99, before.Reads.P99)
-		r.judgeLatency(p.Name, "writes", p.Writes.P99, before.Writes.P99)
 	}
+	r.Harms = r.harms()
 	r.Correct = len(r.Errors) == 0
 	r.Unharmed = r.Correct && len(r.Harms) == 0 && during != nil && r.Failure == ""
-}
-
-func (r *Run) judgeLatency(phase, kind string, p99, before float64) {
-	limit := r.CeilingMillis
-	if phase == During || phase == Drop || phase == Free {
-		limit = min(limit, max(before*harmFactor, before+harmMarginMillis))
-	}
-	if p99 > limit {
-		r.harm("%s: p99 of %s was %.1f ms, above the limit of %.1f ms", phase, kind, p99, limit)
-	}
 }
 
 // Overload says which limit a stage of a ramp exceeded, or returns "" if it exceeded none. One
@@ -199,8 +166,4 @@ func (p *Phase) Overload(limit time.Duration) string {
 		return fmt.Sprintf("only %s a second were answered", count(p.Rate))
 	}
 	return ""
-}
-
-func (r *Run) harm(format string, args ...any) {
-	r.Harms = append(r.Harms, fmt.Sprintf(format, args...))
 }

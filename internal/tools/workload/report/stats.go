@@ -79,6 +79,7 @@ type Latency struct {
 	BySecond    []int64   `json:"count_by_second"`
 	P50BySecond []float64 `json:"p50_ms_by_second"`
 	P99BySecond []float64 `json:"p99_ms_by_second"`
+	Histogram   []byte    `json:"histogram"` // packed, so that runs can be pooled
 }
 
 func (t *Stats) latency(of func(Second) Histogram) Latency {
@@ -92,9 +93,24 @@ func (t *Stats) latency(of func(Second) Histogram) Latency {
 		l.P99BySecond = append(l.P99BySecond, h.milliseconds(99))
 		l.WorstSecond = max(l.WorstSecond, h.milliseconds(99))
 	}
-	l.Count = all.counts.TotalCount()
-	l.P50, l.P99, l.P999, l.Max = all.milliseconds(50), all.milliseconds(99), all.milliseconds(99.9), all.milliseconds(100)
+	l.summarize(all)
 	return l
+}
+
+func (l *Latency) summarize(all Histogram) {
+	l.Count, l.Histogram = all.counts.TotalCount(), all.pack()
+	l.P50, l.P99, l.P999, l.Max = all.milliseconds(50), all.milliseconds(99), all.milliseconds(99.9), all.milliseconds(100)
+}
+
+// poolLatencies sums up the requests of several phases, without their single seconds.
+func poolLatencies(parts []Latency) (pooled Latency) {
+	all := newHistogram()
+	for _, part := range parts {
+		all.add(Histogram{packed: part.Histogram})
+		pooled.WorstSecond = max(pooled.WorstSecond, part.WorstSecond)
+	}
+	pooled.summarize(all)
+	return pooled
 }
 
 // Reads sums up the reads.

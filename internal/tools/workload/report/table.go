@@ -16,7 +16,7 @@ func (r *Run) Print(w io.Writer) {
 	fmt.Fprintf(w, "%s: %s rows", r.Server, count(r.Rows))
 	if len(r.Phases) > 0 {
 		fmt.Fprintf(w, ", %s requests a second, %d connections\n\n", count(r.Rate), r.Connections)
-		r.printPhases(w)
+		printPhases(w, r.Phases)
 	}
 	if r.Step != "" {
 		r.printFleet(w)
@@ -74,10 +74,10 @@ func (r *Run) printTrafficCost(w io.Writer) {
 	}
 }
 
-func (r *Run) printPhases(w io.Writer) {
-	const row = "%-11s%7s%9s%7s  %-7s%7s%7s%7s%8s%9s\n"
+func printPhases(w io.Writer, phases []Phase) {
+	const row = "%-11s%7s%9s%8s  %-7s%7s%7s%7s%8s%9s\n"
 	fmt.Fprintf(w, row, "phase", "seconds", "rate", "failed", "ms", "p50", "p99", "p99.9", "max", "worst s")
-	for _, p := range r.Phases {
+	for _, p := range phases {
 		line := func(name, seconds, rate, failed, kind string, l Latency) {
 			fmt.Fprintf(w, row, name, seconds, rate, failed, kind,
 				millis(l.P50), millis(l.P99), millis(l.P999), millis(l.Max), millis(l.WorstSecond))
