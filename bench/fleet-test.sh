@@ -45,12 +45,7 @@ coordinates() { ((index == ${#hosts[@]} - SPARED - 1)); }
 part_start() {
 	fleet up "$host_list" "$own_index" "$data_dir" || return
 	"$bench/fleet-record.py" "$out" "$data_dir" </dev/null &>>"$out/record.log" &
-	local deadline=$((SECONDS + 120))
-	until fleet init; do # which fails while a machine is not up yet
-		((SECONDS < deadline)) || return
-		sleep 2
-	done
-	fleet ready && fleet load "$ROWS" "$SEED" && fleet ping
+	fleet init && fleet ready && fleet load "$ROWS" "$SEED" && fleet ping
 }
 
 part_floor() {
@@ -87,7 +82,7 @@ part_builds() {
 await_faulted_build() {
 	local address=${LISTEN/#0.0.0.0/127.0.0.1}:$PORT
 	is_building() { [[ $(curl -s "http://$address/metrics") =~ $'\n'ledgerline_backfill_jobs\ [1-9] ]]; }
-	until "$LEDGERLINE" jobs --dsn "postgres://ledgerline@$address/ledgerline?sslmode=disable" 2>&1 | grep 'orders_planted.*failed' >/dev/null; do
+	until "$LEDGERLINE" jobs --dsn "postgres://ledgerline@$address/ledgerline?sslmode=disable" 2>&1 | grep 'failed.*orders_planted' >/dev/null; do
 		kill -0 "$(<"$out/node.pid")" || return
 		sleep 1
 	done

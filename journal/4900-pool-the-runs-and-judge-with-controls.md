@@ -1,0 +1,29 @@
+# Pool a series' runs, and judge them beside controls
+
+Status: current. It replaces the rule of [0](000-the-main-job.md) for *unharmed*.
+Subject: Benchmarks and runs on separate machines.
+
+## The problem
+
+No run of the last release counted as unharmed, and neither did runs with no DDL at all. Three faults of the benchmark did that.
+
+1. **A drop was compared with the time before the build.** By then the table had one more index, and 4% of the requests read it. That standing cost (p99 of writes 7.0 ms before, 13 after) was charged to the drop.
+2. **One second decided.** A drop's phase has about 6,000 writes, so its p99 rests on 60 of them, and one flush or collection makes that many.
+3. **The search for the best connections stopped at the first doubling that gained under 5%,** and began on cold caches. PostgreSQL was once measured at 512, a fifth below its peak at 64 ([4450](4450-a-manual-of-rules.md#a-figure-that-flattered-us)).
+
+## The options
+
+| | |
+|---|---|
+| Wider limits | They would hide real harm as well. The limits stay as they were. |
+| The median of the runs' p99s | Two runs of five could be as bad as they liked. |
+| A longer phase for the drop | Its quiet seconds would dilute those with the work. |
+| **Pool the histograms of five builds and 20 s** | Chosen. Each phase's histogram is now in the run's file, about 2 KB. |
+
+Pooling alone could hide one bad run, so no run may pass twice the limit, and no second twice the controls' worst. Comparing a drop with *after* could reward a build
+that leaves its work for later, so *after* has a limit of its own, and begins once the nodes hold no work for the build.
+If the controls count as harmed, the machine cannot tell, and the verdict says so in place of blaming the build. `TestSeries` has a case for each rule.
+
+A series that is too short is inconclusive whatever its figures. The quicker builds become, the more of them it needs: at 2 s each, ten.
+
+The search now warms up first, tries each doubling from 32 to 2,048 until the rate has fallen by a tenth, and keeps the highest.
