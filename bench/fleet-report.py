@@ -9,6 +9,7 @@ A build's phases are taken from the nodes' logs, so they are as exact as the mac
 import bisect
 import csv
 import json
+import math
 import re
 import sys
 from collections import Counter
@@ -31,7 +32,7 @@ def unix_time(text: str) -> float:
 
 def quantile(values: Iterable[float], share: float) -> float:
     ordered = sorted(values)
-    return ordered[min(int(share * len(ordered)), len(ordered) - 1)]
+    return ordered[math.ceil(share * len(ordered)) - 1]
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
@@ -165,7 +166,7 @@ def print_build(step: Step, machines: Sequence[Machine]) -> None:
     ended = {m: [t for t in m.tasks if start <= t.ended <= end] for m in machines}
     finishes, shares, tails = [], [], []
     uses = [describe_use("before", machines, *step.window("before")), describe_use("the whole build", machines, start, end)]
-    for kind in dict.fromkeys(t.kind for t in sorted((t for ts in ended.values() for t in ts if not t.error), key=lambda t: t.ended)):
+    for kind in dict.fromkeys(t.kind for t in sorted((t for ts in ended.values() for t in ts if not t.error), key=lambda t: t.ended - t.took)):
         done = {m: own for m in machines if (own := [t for t in ended[m] if t.kind == kind and not t.error])}
         began = min(t.ended - t.took for own in done.values() for t in own)
         finished = {m: max(t.ended for t in own) for m, own in done.items()}
