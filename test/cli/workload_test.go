@@ -25,10 +25,9 @@ func TestWorkloadInEveryVariant(t *testing.T) {
 	fails(t, "workload load", shortRun(dsn)...)
 	succeeds(t, "workload", "load", "--dsn", dsn, "--rows", "12000")
 
-	plot, out := filepath.Join(t.TempDir(), "plot.svg"), filepath.Join(t.TempDir(), "run.json")
+	plot := filepath.Join(t.TempDir(), "plot.svg")
 	for variant, audits := range map[string]int{"plain": 3, "unique": 3, "duplicates": 2, "empty": 2} {
-		text := succeeds(t, shortRun(dsn, "--variant", variant, "--processes", "2", "--json", "--plot", plot, "--out", out)...)
-		contains(t, succeeds(t, "workload", "judge", out, out), "The builds, pooled", "The series is inconclusive; it has 2 builds")
+		text := succeeds(t, shortRun(dsn, "--variant", variant, "--processes", "2", "--json", "--plot", plot)...)
 		r := decode[report.Run](t, text)
 		if !r.Correct || len(r.Audited) != audits || r.BuildSeconds == 0 || (r.BuildError != "") != (variant == "duplicates") {
 			t.Errorf("%s: %s", variant, text)

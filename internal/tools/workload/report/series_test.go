@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -36,10 +37,11 @@ func recordedRun(t *testing.T, variant string, slow ...slowness) *Run {
 	}
 	r.Judge()
 	encoded, err := json.Marshal(r)
-	if r = new(Run); err != nil || json.Unmarshal(encoded, r) != nil {
+	var decoded Run
+	if err := errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil {
 		t.Fatal(err)
 	}
-	return r
+	return &decoded
 }
 
 func TestSeries(t *testing.T) {
@@ -83,7 +85,8 @@ func TestSeries(t *testing.T) {
 			t.Fatalf("%s: %v", c.name, err)
 		}
 		var text strings.Builder
-		if s.Print(&text); s.Verdict != c.verdict || !strings.Contains(text.String(), c.reason) {
+		s.Print(&text)
+		if s.Verdict != c.verdict || !strings.Contains(text.String(), c.reason) {
 			t.Errorf("%s: want %s and %q in\n%s", c.name, c.verdict, c.reason, &text)
 		}
 	}
