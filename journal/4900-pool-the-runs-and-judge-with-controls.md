@@ -26,4 +26,4 @@ If the controls count as harmed, the machine cannot tell, and the verdict says s
 
 A series that is too short is inconclusive whatever its figures. The quicker builds become, the more of them it needs: at 2 s each, ten.
 
-The search now warms up first, tries each doubling from 32 to 2,048 until the rate has fallen by a tenth, and keeps the highest.
+The search now warms up first, tries each doubling from 32 to 2,048 until the rate has twice been a tenth lower, and keeps the highest. Our first version stopped at one such fall, and in a rehearsal on busy cores that was a stall, at 8 connections.
