@@ -1436,3 +1436,5 @@ This page is generated. [README.md](README.md) says how.
 | [3203](3203-what-the-second-batch-of-fixes-cost.md) | What the fixes from 335c6a24 to 9f16402e cost the main job | current |
 | [3389](3389-what-the-rounds-fixes-cost.md) | What the fixes from 5bde22ab to 91fec8d8 cost the main job | current |
 | [4620](4620-what-the-fixes-cost-the-main-job.md) | The fixes of wrong answers show no cost to the main job | current |
+| [4900](4900-pool-the-runs-and-judge-with-controls.md) | Pool a series' runs, and judge them beside controls | current. It replaces the rule of [0](000-the-main-job.md) for *unharmed* |
+| [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | current |
