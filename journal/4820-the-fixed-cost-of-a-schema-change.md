@@ -6,7 +6,7 @@ Subject: Index changes: schema leases, jobs and uniqueness.
 An index on 100 rows took 100 times as long as in PostgreSQL, and a dump of 53 empty tables 42 s against 0.5.
 The goal was ten times. **It is not reached:** a dump now loads about a quarter sooner, and still takes about 35 times as long.
 
-All times here are from three nodes and 12 shards on three cores of a **very busy** machine, with fsync on. The counts are exact.
+All times here are from three nodes and 12 shards on three cores of a **very busy** machine, with fsync on. The counts and the split of the time are from one trace of each binary.
 
 ## Where the time went
 
@@ -35,7 +35,7 @@ at 1.5 to 5 ms each, and the CPU profile is flat. The one tick on the path is et
 | A node's shards share the writes of their receipts. | 12 writes become 6. A node makes about two, however many shards it leads. No gain in time shows at 12 shards. |
 | A client waits for its job on a stream that starts at etcd's present revision. etcd serves a watch that starts behind only at its next catch-up, every 100 ms, and any write between a read and its watch puts it behind. | Read in etcd's source, and not timed alone. It concerns jobs that take under 100 ms. |
 | The formers go into their version's transaction. | One write fewer. |
-| A job that made the current version is not checked against etcd again, nor reloaded when the watch has brought its record. The tracker reads only when a record that it waits for is deleted, and only from the last settled version on. | About 30 reads become 15. Reads of ranges were 9% of the CPU, most of it a walk over keys in etcd's index, which keeps deleted ones. |
+| A job that made the current version is not checked against etcd again, nor reloaded when the watch has brought its record. The tracker reads only when a record that it waits for is deleted, and only from the last settled version on. | About 26 reads become 11. Reads of ranges were 9% of the CPU, most of it a walk over keys in etcd's index, which keeps deleted ones. |
 
 The rule of the leases is the same: only the current version is granted, by etcd, and no version is published while an older lease is in use.
 There is one cost. If a node reaches etcd but the owner cannot reach it, each version waits 100 ms for the erasures.
