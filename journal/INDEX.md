@@ -141,6 +141,7 @@ This page is generated. [README.md](README.md) says how.
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
 | [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
 | [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
+| [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 
 ### Bugs that independent checks found
 
