@@ -114,6 +114,8 @@ func (r *reporter) add(e event) {
 		r.failed = r.failed || e.Action == "fail"
 		if e.Test == "" {
 			r.printPackage(t)
+		} else if e.Action == "fail" { // at once, since a package of cluster tests can take half an hour
+			fmt.Fprint(r.out, t.output.String())
 		}
 	}
 }
@@ -125,7 +127,7 @@ func (t *test) crashed() bool { return crashStart.MatchString(t.output.String())
 // printPackage includes the tests that never ended, since one of them may have caused a crash.
 func (r *reporter) printPackage(p *test) {
 	for _, t := range r.tests {
-		if t.pkg == p.pkg && t != p && p.result == "fail" && (t.result == "fail" || t.result == "" || t.crashed()) {
+		if t.pkg == p.pkg && t != p && p.result == "fail" && t.result != "fail" && (t.result == "" || t.crashed()) {
 			fmt.Fprint(r.out, t.output.String())
 		}
 	}
