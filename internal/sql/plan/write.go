@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plpgsql"
 	"ledgerline/internal/value/expr"
 )
 
@@ -47,7 +48,8 @@ func (p *planner) lockListed(node *logical.Lock, n need, ids []int, list []*expr
 
 // callsAsItReads reports whether taking a row from a tree may call a routine that writes, or that sees the latest writes.
 func (p *planner) callsAsItReads(node logical.Node) bool {
-	return len(p.plan.Routines) > 0 && logical.IsUnsteady(node, p.subqueries)
+	return len(p.plan.Routines) > 0 && logical.IsUnsteady(node, p.subqueries) &&
+		slices.ContainsFunc(p.plan.Routines, func(t *catalog.Table) bool { return !plpgsql.OnlyComputes(p.Schema, t.Routine) })
 }
 
 // lock plans FOR UPDATE. Unless a list is to come between them, a scan locks the rows as it reads them, if it
