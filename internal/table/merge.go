@@ -1,7 +1,6 @@
 package table
 
 import (
-	"container/heap"
 	"context"
 	"slices"
 
@@ -57,6 +56,7 @@ type mergeSource struct {
 	streams []*stream // of this wave, unfinished; a heap if ordered and primed
 	primed  bool      // every stream has an entry waiting
 	limit   int       // the number of entries hoped for from the next round
+	wanted  int       // the scan's Limit
 	given   int       // entries so far
 	fanOut  int       // streams in the next round of an unordered scan
 	widest  int       // what fanOut grows to
@@ -111,7 +111,7 @@ func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *merge
 		m.lookup = lookupPath{p.table, p.index}
 	}
 	if p.Limit > 0 {
-		m.limit, m.fanOut = int(min(p.Limit, maxRoundEntries)), firstFanOut
+		m.wanted, m.limit, m.fanOut = int(p.Limit), int(min(p.Limit, maxRoundEntries)), firstFanOut
 	}
 	return m
 }
@@ -225,11 +225,14 @@ func (m *mergeSource) takeInOrder(limit int) {
 		m.out = append(m.out, s.take(1)...)
 		switch {
 		case s.finished():
-			heap.Pop((*streamHeap)(m))
+			last := len(m.streams) - 1
+			if m.streams[0], m.streams = m.streams[last], m.streams[:last]; last > 0 {
+				m.sink(0)
+			}
 		case len(s.entries) == 0:
 			m.primed = false
 		default:
-			heap.Fix((*streamHeap)(m), 0)
+			m.sink(0)
 		}
 	}
 }
@@ -244,19 +247,25 @@ func (s *stream) take(limit int) []txn.Entry {
 	return taken
 }
 
-// A streamHeap orders a mergeSource's streams by their next entries.
-type streamHeap mergeSource
-
-func (h *streamHeap) Len() int      { return len(h.streams) }
-func (h *streamHeap) Swap(i, j int) { h.streams[i], h.streams[j] = h.streams[j], h.streams[i] }
-func (h *streamHeap) Push(s any)    { h.streams = append(h.streams, s.(*stream)) }
-
-func (h *streamHeap) Less(i, j int) bool {
-	return precedes(h.streams[i].entries[0].Key, h.streams[j].entries[0].Key, h.request.Reverse)
+// prime makes a heap of the streams, by their next entries. Each must have one.
+func (m *mergeSource) prime() {
+	for i := len(m.streams)/2 - 1; i >= 0; i-- {
+		m.sink(i)
+	}
 }
 
-func (h *streamHeap) Pop() any {
-	last := h.streams[len(h.streams)-1]
-	h.streams = h.streams[:len(h.streams)-1]
-	return last
+// sink moves a stream down the heap to its place. With container/heap, this was two fifths of the gateway's work for a row.
+func (m *mergeSource) sink(at int) {
+	streams, reverse := m.streams, m.request.Reverse
+	s := streams[at]
+	for child := 2*at + 1; child < len(streams); at, child = child, 2*child+1 {
+		if child+1 < len(streams) && precedes(streams[child+1].entries[0].Key, streams[child].entries[0].Key, reverse) {
+			child++
+		}
+		if !precedes(streams[child].entries[0].Key, s.entries[0].Key, reverse) {
+			break
+		}
+		streams[at] = streams[child]
+	}
+	streams[at] = s
 }

@@ -2,8 +2,8 @@ package table
 
 import (
 	"bytes"
-	"container/heap"
 	"context"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base/fault"
@@ -99,12 +99,14 @@ func (m *mergeSource) planRound(ctx context.Context, ahead bool) error {
 			request.MaxExamined = left/len(asked) + 1
 		}
 	}
-	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, holding), max(1, min(m.bytes/sharing, maxPageBytes))
+	entries := pageEntries(m.limit, holding)
+	request.MaxBytes = max(1, min(m.bytes/sharing, maxPageBytes))
 	ceiling := m.ceiling(request.MaxBytes, sharing)
 	requests, work := slices.Grow(m.firstRequest[:0], len(asked))[:len(asked)], Work{Calls: 1, Requests: int64(len(asked))}
 	for i, s := range asked {
 		request.Shard, request.Start, request.End = s.shard, s.start, s.end
 		request.Keys, s.keys = s.keys, nil
+		request.MaxEntries = min(entries, m.entriesLacking(s, holding))
 		if ceiling > 0 {
 			request.Ceiling = ceiling + s.wide
 		}
@@ -115,6 +117,15 @@ func (m *mergeSource) planRound(ctx context.Context, ahead bool) error {
 	}
 	m.asked, m.requests = asked, requests
 	return m.statement.work.add(work)
+}
+
+// entriesLacking bounds a stream's page by its share of what a large limit has left, as after an OFFSET. Without that, the
+// last rounds would read as much again as the scan needs.
+func (m *mergeSource) entriesLacking(s *stream, streams int) int {
+	if !m.ordered || m.wanted < maxBatch || m.given >= m.wanted {
+		return maxPageEntries
+	}
+	return max(pageEntries(m.wanted-m.given, streams)-len(s.entries), minGrownLimit)
 }
 
 // receive takes in the pages of a round.
@@ -155,7 +166,7 @@ func (m *mergeSource) receive(ctx context.Context, pages []txn.Page) (err error)
 	m.streams = slices.DeleteFunc(m.streams, (*stream).finished)
 	m.primed = m.ordered && !slices.ContainsFunc(m.streams, func(s *stream) bool { return len(s.entries) == 0 })
 	if m.primed {
-		heap.Init((*streamHeap)(m))
+		m.prime()
 	}
 	return nil
 }
@@ -227,11 +238,11 @@ func (m *mergeSource) releaseMemory() {
 
 // pageEntries returns how many entries to ask of each of several streams to
 // get the given number in all. A stream's share varies by chance, and another
-// round costs more than a few spare entries.
+// round costs more than a few spare entries. Four standard deviations of a large share are enough.
 func pageEntries(limit, streams int) int {
 	const spare = 8
 	share := limit / streams
-	return min(limit, share+share/2+spare, maxPageEntries)
+	return min(limit, share+min(share/2, int(4*math.Sqrt(float64(share))))+spare, maxPageEntries)
 }
 
 func (s *stream) receive(page txn.Page, request *txn.Scan) {

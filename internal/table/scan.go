@@ -117,27 +117,53 @@ func (r *Rows) Next(ctx context.Context) (*Row, error) {
 		if row != nil || err != nil {
 			return row, err
 		}
-		if err := cmp.Or(r.statement.timeSlice.Step(ctx), r.statement.txn.used.checkNotFollowed(r.table, r.statement.start)); err != nil {
-			return nil, err
-		}
-		if !r.begun {
-			r.begun = true
-			r.statement.noteScanned(r.scan)
-		}
-		r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
-		if err == nil {
-			err = r.statement.confirmOwnRows(ctx)
-		}
-		if err == nil {
-			err = r.statement.checkNewerConstraints(ctx, r.own, r.table)
-		}
-		if err != nil {
-			return nil, err
-		}
+		r.batch, err = r.read(ctx, r.source, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
 		if len(r.batch) == 0 {
-			return nil, nil
+			return nil, err
 		}
 	}
+}
+
+// read returns the next entries of one of the scan's stages.
+func (r *Rows) read(ctx context.Context, stage source, limit int) ([]txn.Entry, error) {
+	if err := cmp.Or(r.statement.timeSlice.Step(ctx), r.statement.txn.used.checkNotFollowed(r.table, r.statement.start)); err != nil {
+		return nil, err
+	}
+	if !r.begun {
+		r.begun = true
+		r.statement.noteScanned(r.scan)
+	}
+	batch, err := stage.next(ctx, limit)
+	if err == nil {
+		err = r.statement.confirmOwnRows(ctx)
+	}
+	if err == nil {
+		err = r.statement.checkNewerConstraints(ctx, r.own, r.table)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return batch, nil
+}
+
+// Skip passes over the first rows of a scan, up to n, and returns how many. It decodes none, and if the entries of a
+// secondary index alone choose the rows, it fetches none either. It passes over no row that it would have to lock or to filter.
+func (r *Rows) Skip(ctx context.Context, n int64) (int64, error) {
+	if r.begun || r.filter != nil || r.scan.Lock != nil {
+		return 0, nil
+	}
+	stage := r.source
+	if lookup, isLast := stage.(*lookupSource); isLast {
+		stage = lookup.entries
+	}
+	for r.taken < n {
+		batch, err := r.read(ctx, stage, int(min(n-r.taken, maxBatch)))
+		if len(batch) == 0 {
+			return r.taken, err
+		}
+		r.taken += int64(len(batch))
+	}
+	return n, nil
 }
 
 // NextAtHand is Next, but returns nil rather than add to the statement's Work.

@@ -81,6 +81,8 @@ func (p *Page) Size() (bytes int) {
 
 // Wire implements wire.Message.
 func (p *Page) Wire(c *wire.Codec) {
+	const entryOverhead = 12 // two lengths and a timestamp
+	c.Reserve(p.Size() + entryOverhead*len(p.Entries))
 	wire.Messages(c, &p.Entries)
 	c.Bytes(&p.Resume)
 	if c.Since(wire.V3, p.Examined != 0 || p.Withheld != 0) {

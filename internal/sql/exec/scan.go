@@ -259,6 +259,15 @@ func (s *scanner) readRow() (*table.Row, error) {
 	return s.rows.Next(s.x.Env.Context)
 }
 
+// skip is table.Rows.Skip.
+func (s *scanner) skip(rows int64) (int64, error) {
+	defer s.countRows(s.x.Statement.Work())
+	if s.node != nil {
+		defer s.charge(s.x.work())
+	}
+	return s.rows.Skip(s.x.Env.Context, rows)
+}
+
 func (s *scanner) next() ([]datum.Datum, error) {
 	row, err := s.nextRow()
 	if row == nil || err != nil {

@@ -3,6 +3,7 @@ package exec
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
@@ -117,12 +118,31 @@ func (l *limiter) next() ([]datum.Datum, error) {
 	if l.count == 0 {
 		return nil, nil
 	}
+	if scan := l.scanBeneath(); scan != nil {
+		skipped, err := scan.skip(l.offset)
+		if l.offset -= skipped; err != nil {
+			return nil, err
+		}
+	}
 	for l.count--; l.offset > 0; l.offset-- {
 		if row, err := l.input.next(); row == nil || err != nil {
 			return nil, err
 		}
 	}
 	return l.input.next()
+}
+
+// scanBeneath returns the scan whose rows are still to be skipped, unless something is computed from them. That could fail, or have effects.
+func (l *limiter) scanBeneath() *scanner {
+	if l.offset == 0 {
+		return nil
+	}
+	input := l.input
+	if p, ok := input.(*projector); ok && !slices.ContainsFunc(p.exprs, func(e *expr.Expr) bool { return e.Op != expr.Column }) {
+		input = p.input
+	}
+	scan, _ := input.(*scanner)
+	return scan
 }
 
 // withTies is a limit that goes on while the rows tie with its last.
