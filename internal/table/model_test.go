@@ -247,6 +247,13 @@ func (m *model) read(t *rapid.T) {
 	if !slices.Equal(got, want) {
 		t.Fatalf("%+v of %s:\ngot  %q\nwant %q", scan, scan.Index.Name, got, want)
 	}
+	rows, offset := must(s.Scan(scan)), rapid.Int64Range(1, 4).Draw(t, "offset")
+	skipped := must(rows.Skip(m.ctx, offset))
+	rest := must(m.drain(rows, scan.Columns))
+	if int(skipped)+len(rest) != len(want) || scan.Ordered && !slices.Equal(rest, want[skipped:]) ||
+		scan.Filter == nil && skipped != min(offset, int64(len(want))) {
+		t.Fatalf("%+v of %s, after skipping %d of %d:\ngot  %q\nwant the rest of %q", scan, scan.Index.Name, skipped, offset, rest, want)
+	}
 	count := expr.Aggregate{Name: "count", Type: datum.Int8.Type()}
 	check(s.Aggregate(m.ctx, scan, []*expr.Expr{column(c)}, []expr.Aggregate{count}, func(group []datum.Datum, partials []byte) error {
 		accumulator := count.NewAccumulator()
@@ -370,6 +377,7 @@ func TestLongScansCrossPagesAndWaves(t *testing.T) {
 		{Index: table.Indexes[0], Ranges: []Range{{}}, Certain: count},
 		{Index: table.Indexes[1], Ranges: []Range{{}}, Ordered: true, Certain: count / 2},
 		{Index: table.Indexes[0], Ranges: []Range{{}}, Ordered: true, Limit: 1},
+		{Index: table.Indexes[0], Ranges: []Range{{}}, Ordered: true, Limit: count / 2, Certain: count / 2},
 		{Index: table.Indexes[0], Ranges: each, Ordered: true, Reverse: true},
 		{Index: table.Indexes[1], Ranges: each, Limit: 1},
 		{Index: table.Indexes[1], Ranges: []Range{{}}, Ordered: true, Reverse: true, Whole: true},
