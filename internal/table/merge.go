@@ -226,7 +226,8 @@ func (m *mergeSource) takeInOrder(limit int) {
 		switch {
 		case s.finished():
 			last := len(m.streams) - 1
-			if m.streams[0], m.streams = m.streams[last], m.streams[:last]; last > 0 {
+			m.streams[0], m.streams = m.streams[last], m.streams[:last]
+			if last > 0 {
 				m.sink(0)
 			}
 		case len(s.entries) == 0:

@@ -120,9 +120,10 @@ func (l *limiter) next() ([]datum.Datum, error) {
 	}
 	if scan := l.scanBeneath(); scan != nil {
 		skipped, err := scan.skip(l.offset)
-		if l.offset -= skipped; err != nil {
+		if err != nil {
 			return nil, err
 		}
+		l.offset -= skipped
 	}
 	for l.count--; l.offset > 0; l.offset-- {
 		if row, err := l.input.next(); row == nil || err != nil {
