@@ -148,8 +148,15 @@ func (c *Codec) Fail() {
 
 // Uint visits an unsigned integer. The varints of protowire are those of encoding/binary, with the loops unrolled.
 func Uint[T ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {
-	if !c.decoding {
+	switch { // most take one byte
+	case !c.decoding && *v < 0x80:
+		c.buf = append(c.buf, byte(*v))
+		return
+	case !c.decoding:
 		c.buf = protowire.AppendVarint(c.buf, uint64(*v))
+		return
+	case len(c.buf) > 0 && c.buf[0] < 0x80:
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
 		return
 	}
 	x, n := protowire.ConsumeVarint(c.buf)
