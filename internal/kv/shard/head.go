@@ -76,12 +76,13 @@ func (l *leader) cachedHead(at base.Timestamp, scan *shardapi.Scan) (rowcache.He
 	return head, cache
 }
 
-// readCachedPage answers an admitted scan if that takes neither the store nor a pushdown.
-func (l *leader) readCachedPage(at base.Timestamp, scan *shardapi.Scan, answer *shardapi.Answer[shardapi.Page]) bool {
+// readCachedPage answers an admitted scan if that takes neither the store nor a pushdown. It puts the page in space, as far as that goes.
+func (l *leader) readCachedPage(at base.Timestamp, scan *shardapi.Scan, answer *shardapi.Answer[shardapi.Page], space *readSpace) bool {
 	if !mayBeCached(scan) {
 		return false
 	}
-	page, done := pageWriter{answer: answer, scan: scan, reducer: everything{}}, false
+	page, done := pageWriter{answer: answer, scan: scan, reducer: everything{}, arena: space.bytes}, false
+	answer.Found.Entries = space.entries
 	if versions := l.cachedKeys(at, scan); versions != nil {
 		done, _ = versions.begin(&page) // only a pushdown fails
 	} else if head, _ := l.cachedHead(at, scan); head.Complete() || head.Len() >= limitTo(scan.MaxEntries, maxKeysPerPage) {
@@ -92,6 +93,8 @@ func (l *leader) readCachedPage(at base.Timestamp, scan *shardapi.Scan, answer *
 		*answer = shardapi.Answer[shardapi.Page]{}
 		return false
 	}
+	entries := answer.Found.Entries
+	answer.Found.Entries, *space = slices.Clip(entries), readSpace{entries[len(entries):], page.arena}
 	return true
 }
 
