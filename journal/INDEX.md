@@ -601,6 +601,7 @@ This page is generated. [README.md](README.md) says how.
 | [2042](2042-a-pattern-carries-its-collation.md) | A pattern carries its collation | current |
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
+| [4742](4742-skip-an-offset-without-its-rows.md) | Skip an OFFSET without its rows | current |
 
 ### Bugs that independent checks found
 
@@ -714,6 +715,7 @@ This page is generated. [README.md](README.md) says how.
 | [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | current |
 | [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
+| [4741](4741-a-function-that-only-computes.md) | A volatile function that only computes keeps a write's batches | current |
 
 ### Bugs that independent checks found
 
@@ -1198,6 +1200,7 @@ This page is generated. [README.md](README.md) says how.
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and eleven things that did not lower it | current |
 
 ## Overload and memory
 
