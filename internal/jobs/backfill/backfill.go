@@ -28,8 +28,8 @@
 //
 // A task that still waits for its turn goes to a replica that has run out of work (steal.go). One
 // that fails, is slow (stragglers.go) or is on a disk that hangs goes to another replica too. A task is run by a worker, or
-// by several if it is large (worker_pool.go). A worker only directs the work and moves its data:
-// whatever costs CPU for each row is done by package bulk, in a process of its own. Both keep to
+// by several if it is large (worker_pool.go). A worker only directs the work:
+// whatever costs CPU for each row, and the copying of the files, is done by package bulk, in a process of its own. Both keep to
 // the shares of package pace.
 //
 // # Invariants
@@ -59,6 +59,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/machine"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
@@ -93,6 +94,7 @@ type Config struct {
 	Store      *store.Store
 	Shards     *shard.Host
 	Txns       *txn.DB
+	Version    func() wire.Version // the cluster's
 
 	WorkerCommand []string // see bulk.Config
 }
@@ -108,6 +110,7 @@ type Service struct {
 	taskMemory int
 	// A sort may wait for a scan, so sharing one set of slots could deadlock.
 	scanSlots, sortSlots *slots
+	copyTurns            sync.Map // a semaphore for each node: see maxCopies
 
 	mu          sync.Mutex
 	jobs        map[jobID]*localWork

@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
@@ -316,4 +317,19 @@ func (s *Service) handleDiscard(ctx context.Context, request *discardRequest) (*
 		}
 	}
 	return &wire.Empty{}, nil
+}
+
+// isPermanent reports whether an error would recur on any replica at any time. A full
+// disk counts as permanent, so that a build fails and frees its space instead of waiting.
+func isPermanent(err error) bool {
+	e, ok := errors.AsType[*pgerr.Error](err)
+	if !ok {
+		return false
+	}
+	switch e.Code {
+	case pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.QueryCanceled, pgerr.SerializationFailure, pgerr.CompletionUnknown,
+		pgerr.InsufficientResources:
+		return false
+	}
+	return true
 }

@@ -23,6 +23,11 @@ import (
 // each connection. The child exits when the parent's end closes.
 const controlDescriptor = 3
 
+// An order is one byte on that socket.
+type order byte
+
+const connect order = iota // it comes with the connection's socket, and perhaps a file
+
 // gcPercent lets the child's heap, which is mostly large buffers, grow fivefold within its limit.
 const gcPercent = 400
 
@@ -120,8 +125,8 @@ func lastCores(cores unix.CPUSet, part float64) unix.CPUSet {
 	return cores
 }
 
-// Dial opens a connection to the child.
-func (p *Process) Dial() (io.ReadWriteCloser, error) {
+// Dial opens a connection to the child. If a file is given, the child gets a descriptor of it with the connection.
+func (p *Process) Dial(file *os.File) (io.ReadWriteCloser, error) {
 	near, far, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -129,13 +134,10 @@ func (p *Process) Dial() (io.ReadWriteCloser, error) {
 	defer far.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	control, err := p.control.SyscallConn()
-	if err == nil {
-		var sendErr error
-		err = control.Control(func(fd uintptr) {
-			sendErr = unix.Sendmsg(int(fd), []byte{0}, unix.UnixRights(int(far.Fd())), nil, unix.MSG_NOSIGNAL)
-		})
-		err = errors.Join(err, sendErr)
+	if file == nil {
+		err = p.send(connect, int(far.Fd()))
+	} else {
+		err = withDescriptor(file, func(fd int) error { return p.send(connect, int(far.Fd()), fd) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, near.Close())
@@ -143,6 +145,31 @@ func (p *Process) Dial() (io.ReadWriteCloser, error) {
 	socket := &connection{File: near, process: p}
 	p.sockets[socket] = true
 	return socket, nil
+}
+
+// send needs p.mu.
+func (p *Process) send(o order, descriptors ...int) error {
+	var rights []byte
+	if len(descriptors) > 0 {
+		rights = unix.UnixRights(descriptors...)
+	}
+	err := withDescriptor(p.control, func(fd int) error { return unix.Sendmsg(fd, []byte{byte(o)}, rights, nil, unix.MSG_NOSIGNAL) })
+	if err != nil && err != unix.EAGAIN { // that one only says that the child is behind
+		return errors.Join(ErrGone, err)
+	}
+	return err
+}
+
+// withDescriptor keeps a file open while use runs, and fails if it is closed.
+func withDescriptor(file *os.File, use func(fd int) error) (err error) {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) { err = use(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
 }
 
 type connection struct {
@@ -206,10 +233,11 @@ func (p *Process) WantsCPU() bool {
 	})
 }
 
-// Serve is the child. It calls serve for each connection, on a thread of its own, and returns when
-// the parent has gone. Up to the given number of those threads can run at once, and memory is
+// Serve is the child. It calls serve for each connection, on a thread of its own and with the file that
+// Dial was given, and returns when the parent has gone.
+// Up to the given number of those threads can run at once, and memory is
 // the soft limit on its heap.
-func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
+func Serve(memory int64, threads int, serve func(io.ReadWriteCloser, *os.File)) error {
 	// A terminal's signals reach both processes, and the parent decides when this one ends.
 	signal.Ignore(unix.SIGINT, unix.SIGTERM)
 	// If memory runs out, the kernel should end this process and not the parent.
@@ -220,14 +248,17 @@ func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
 	// With a thread for each connection, the kernel does all the scheduling.
 	runtime.GOMAXPROCS(threads + 1)
 	for {
-		socket, err := accept()
-		if socket == nil {
+		_, files, err := receive()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		go func() {
+			defer files[1].Close()
 			runtime.LockOSThread() // so that the thread's clock is the connection's
 			defer runtime.UnlockOSThread()
-			serve(socket)
+			serve(files[0], files[1])
 		}()
 	}
 }
@@ -242,24 +273,30 @@ func useHugePages(memory int64) {
 	}
 }
 
-// accept returns nil when the parent has gone.
-func accept() (*os.File, error) {
-	rights := make([]byte, unix.CmsgSpace(4))
-	n, rightsLength, _, _, err := unix.Recvmsg(controlDescriptor, make([]byte, 1), rights, 0)
-	if err == unix.EINTR {
-		return accept()
-	} else if err != nil || n == 0 {
-		return nil, err
+// receive returns the parent's next order, or io.EOF when the parent has gone. Files that did not come with it are nil.
+func receive() (_ order, files [2]*os.File, _ error) {
+	const descriptorBytes = 4
+	data, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(len(files)*descriptorBytes))
+	n, rightsLength, flags, _, err := unix.Recvmsg(controlDescriptor, data, rights, 0)
+	switch {
+	case err == unix.EINTR:
+		return receive()
+	case err != nil:
+		return 0, files, err
+	case n == 0:
+		return 0, files, io.EOF
+	case flags&unix.MSG_CTRUNC != 0:
+		return 0, files, unix.EMFILE
 	}
 	messages, err := unix.ParseSocketControlMessage(rights[:rightsLength])
-	if err != nil || len(messages) != 1 {
-		return nil, errors.Join(err, errors.New("the parent has sent no socket"))
+	if len(messages) > 0 {
+		var descriptors []int
+		descriptors, err = unix.ParseUnixRights(&messages[0])
+		for i, descriptor := range descriptors {
+			files[i] = os.NewFile(uintptr(descriptor), "parent")
+		}
 	}
-	descriptors, err := unix.ParseUnixRights(&messages[0])
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(descriptors[0]), "parent"), nil
+	return order(data[0]), files, err
 }
 
 // forEachThread changes a setting of every thread of a process. Later threads inherit it.

@@ -5,20 +5,21 @@ package child
 import (
 	"errors"
 	"io"
+	"os"
 	"time"
 )
 
 // A Process cannot exist here. See child_linux.go for what these functions do.
 type Process struct{}
 
-func Start([]string) (*Process, error)                 { return nil, errors.ErrUnsupported }
-func Serve(int64, int, func(io.ReadWriteCloser)) error { return errors.ErrUnsupported }
-func OfferIfIdle()                                     {}
-func ThreadTime() time.Duration                        { return 0 }
+func Start([]string) (*Process, error)                           { return nil, errors.ErrUnsupported }
+func Serve(int64, int, func(io.ReadWriteCloser, *os.File)) error { return errors.ErrUnsupported }
+func OfferIfIdle()                                               {}
+func ThreadTime() time.Duration                                  { return 0 }
 
-func (*Process) Dial() (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }
-func (*Process) Confine(float64)                   {}
-func (*Process) SetIdle(bool) error                { return errors.ErrUnsupported }
-func (*Process) Kill()                             {}
-func (*Process) Check() (time.Duration, bool)      { return 0, false }
-func (*Process) WantsCPU() bool                    { return false }
+func (*Process) Dial(*os.File) (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }
+func (*Process) Confine(float64)                           {}
+func (*Process) SetIdle(bool) error                        { return errors.ErrUnsupported }
+func (*Process) Kill()                                     {}
+func (*Process) Check() (time.Duration, bool)              { return 0, false }
+func (*Process) WantsCPU() bool                            { return false }

@@ -14,3 +14,8 @@
 //
 // Only Linux has it. Elsewhere Start fails.
 package child
+
+import "errors"
+
+// ErrGone reports that a child has exited.
+var ErrGone = errors.New("the child has exited")

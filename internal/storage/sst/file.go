@@ -64,8 +64,8 @@ func (f *File) Close() error {
 	return f.Reader.Close()
 }
 
-// Scrub fails unless every block passes its checksum.
-func (f *File) Scrub() error {
+// Scrub fails unless every block passes its checksum. It calls yield before it reads more of the file.
+func (f *File) Scrub(yield func() error) error {
 	layout, err := f.Layout()
 	if err != nil {
 		return err
@@ -82,6 +82,11 @@ func (f *File) Scrub() error {
 		if handle.Length == 0 {
 			continue
 		}
+		if !f.inWindow(handle) {
+			if err := yield(); err != nil {
+				return err
+			}
+		}
 		if _, _, err := f.storedBlock(handle); err != nil {
 			return err
 		}
@@ -92,13 +97,17 @@ func (f *File) Scrub() error {
 // storedBlock returns a block that has passed its checksum. It is valid until the next call.
 func (f *File) storedBlock(handle block.Handle) ([]byte, block.CompressionIndicator, error) {
 	length := handle.Length + block.TrailerLen
-	if handle.Offset < f.start || handle.Offset+length > f.start+uint64(len(f.window)) {
+	if !f.inWindow(handle) {
 		if err := f.moveWindow(handle.Offset, length); err != nil {
 			return nil, 0, err
 		}
 	}
 	stored := f.window[handle.Offset-f.start:][:length]
 	return stored[:handle.Length], block.CompressionIndicator(stored[handle.Length]), block.ValidateChecksum(f.BlockReader().ChecksumType(), stored, handle)
+}
+
+func (f *File) inWindow(handle block.Handle) bool {
+	return handle.Offset >= f.start && handle.Offset+handle.Length+block.TrailerLen <= f.start+uint64(len(f.window))
 }
 
 func (f *File) moveWindow(start, atLeast uint64) error {

@@ -206,7 +206,7 @@ func TestAScrubFindsWhatPebbleWould(t *testing.T) {
 			return
 		}
 		defer table.Close()
-		if got, want := table.Scrub(), table.ValidateBlockChecksums(); (got == nil) != (want == nil) {
+		if got, want := table.Scrub(t.Context().Err), table.ValidateBlockChecksums(); (got == nil) != (want == nil) {
 			t.Fatalf("the scrub says %v, and Pebble %v", got, want)
 		}
 	})

@@ -1,7 +1,7 @@
 // Package bulk does the work of a backfill that grows with the number of rows: it reads segments
-// of an index, derives and partitions entries, sorts them, writes them as SST files and hashes them.
-// It knows nothing of the cluster. Package backfill decides what is done where, and moves the data
-// between nodes.
+// of an index, derives and partitions entries, sorts them, writes them as SST files, copies those to
+// other nodes and hashes them. It knows nothing of the cluster. Package backfill decides what is done where,
+// and makes the connections.
 //
 // The work runs in a child process of the node, the worker process, which is confined to as many
 // cores as the pace allows (package child). So the traffic has the other cores to itself, and the
@@ -28,6 +28,7 @@ import (
 	"math/rand/v2"
 
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/storage/store"
 )
 
@@ -39,7 +40,7 @@ var ErrLost = errors.New("the worker process has ended")
 type Supervisor func(*Progress) (fullPace bool, err error)
 
 // A Session is a series of commands about one shard. It serves one goroutine at a time, and after
-// an error other than a store.MissingFileError it can only be closed.
+// an error other than a store.MissingFileError it can only Answer, or be closed.
 type Session struct {
 	// Result holds the totals of all the session's commands so far.
 	Result Result
@@ -135,7 +136,7 @@ func (s *Session) Split(n int) error { return s.run(&command{Op: split, Number: 
 // WriteRange writes one of those ranges into new SST files in dir, as versions of the first
 // target's index and snapshot. It returns the files in key order.
 func (s *Session) WriteRange(number int, dir string) ([]string, error) {
-	err := s.run(&command{Op: writeRange, Number: number, Dir: dir})
+	err := s.run(&command{Op: writeRange, Number: number, Path: dir})
 	return s.Result.Files, err
 }
 
@@ -144,3 +145,20 @@ func (s *Session) WriteRange(number int, dir string) ([]string, error) {
 func (s *Session) Compare(index *store.Segment) error {
 	return s.run(&command{Op: compare, Segment: index})
 }
+
+// SendFile sends a file to the session's Peer, which must call ReceiveFile.
+func (s *Session) SendFile(path string) error { return s.run(&command{Op: sendFile, Path: path}) }
+
+// AwaitAnswer follows the last SendFile, and returns the Peer's Answer. SendFile may return that too, if it is an error.
+func (s *Session) AwaitAnswer() error { return s.run(&command{Op: awaitAnswer}) }
+
+// ReceiveFile writes the SST file that the Peer sends, syncs it and checks it.
+func (s *Session) ReceiveFile(path string) error { return s.run(&command{Op: receiveFile, Path: path}) }
+
+// Answer tells the Peer what has become of its files.
+func (s *Session) Answer(failure *pgerr.Error) error {
+	return s.run(&command{Op: answer, Error: failure})
+}
+
+// CheckFile fails unless every block of an SST file passes its checksum. An ingest reads only a file's ends.
+func (s *Session) CheckFile(path string) error { return s.run(&command{Op: checkFile, Path: path}) }

@@ -1,4 +1,4 @@
-package backfill
+package bulk
 
 import (
 	"bytes"
@@ -45,7 +45,7 @@ func TestFinalErrorCrossesThePipe(t *testing.T) {
 	if err := (&pipe{conn: &sent}).send(&chunk{Error: pgerr.New(pgerr.DivisionByZero, "division by zero")}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := receiveAll(sent.Bytes()); !pgerr.Is(err, pgerr.DivisionByZero) || !isPermanent(err) {
+	if _, err := receiveAll(sent.Bytes()); !pgerr.Is(err, pgerr.DivisionByZero) {
 		t.Errorf("received %v", err)
 	}
 }

@@ -1,10 +1,9 @@
-package backfill
+package bulk
 
 import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"log/slog"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
@@ -13,6 +12,8 @@ import (
 )
 
 const (
+	// chunkBytes is how much of a file goes in one frame. Writing it takes much less than a time slice.
+	chunkBytes       = 128 << 10
 	frameHeaderBytes = 8 // the length and the checksum
 	// maxFrameBytes leaves room for a chunk of a file, or for an error.
 	maxFrameBytes = 8 * chunkBytes
@@ -26,6 +27,12 @@ type pipe struct {
 	conn   io.ReadWriter
 	buffer []byte
 }
+
+// SendFrame sends one message as a pipe does.
+func SendFrame(conn io.ReadWriter, m wire.Message) error { return (&pipe{conn: conn}).send(m) }
+
+// ReceiveFrame reads such a message, and nothing beyond it.
+func ReceiveFrame(conn io.ReadWriter, m wire.Message) error { return (&pipe{conn: conn}).receive(m) }
 
 func (p *pipe) send(m wire.Message) error {
 	p.buffer = wire.Append(append(p.buffer[:0], make([]byte, frameHeaderBytes)...), m)
@@ -87,33 +94,4 @@ func (p *pipe) receiveSeries(take func(data []byte) error) error {
 			return err
 		}
 	}
-}
-
-// fail sends the peer an error if it is permanent. After any other error the peer sees the stream
-// close, and tries again.
-func (p *pipe) fail(err error) {
-	if err == nil {
-		return
-	}
-	slog.Debug("backfill: a stream ended early", "error", err)
-	err = spool.Explain(err)
-	if isPermanent(err) && p.send(&chunk{Error: pgerr.From(err)}) == nil {
-		// A peer that is still sending reads nothing until it has finished.
-		_, _ = io.Copy(io.Discard, p.conn)
-	}
-}
-
-// isPermanent reports whether an error would recur on any replica at any time. A full
-// disk counts as permanent, so that a build fails and frees its space instead of waiting.
-func isPermanent(err error) bool {
-	e, ok := errors.AsType[*pgerr.Error](err)
-	if !ok {
-		return false
-	}
-	switch e.Code {
-	case pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.QueryCanceled, pgerr.SerializationFailure, pgerr.CompletionUnknown,
-		pgerr.InsufficientResources:
-		return false
-	}
-	return true
 }
