@@ -132,7 +132,7 @@ func startAgain() error {
 
 // addTuningFlags adds the flags that dev passes on to its nodes.
 func addTuningFlags(flags *pflag.FlagSet, config *node.Config) {
-	flags.Var((*size)(&config.Memory), "memory", "how much memory a node may use, such as 512MB or 8GB (default a quarter of the machine's, from 512MB to 16GB)")
+	flags.Var((*size)(&config.Memory), "memory", "how much memory a node may use, such as 512MB or 8GB (default a quarter of the machine's or the container's, from 512MB to 16GB)")
 	config.MoveRate = node.DefaultMoveRate
 	flags.Var((*limit)(&config.MoveRate), "move-rate", "how much a node sends and receives in a second to move replicas; 0 for no throttle at all")
 	config.MaxShardBytes = node.DefaultMaxShardBytes

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -81,4 +82,55 @@ func TestTheWorkerProcessDiesWithItsNode(t *testing.T) {
 	}
 	c.Nodes[0].Kill()
 	c.eventually("the worker to exit", func() bool { return findProcess(func(stat procfs.ProcStat) bool { return stat.PID == worker }) == 0 })
+}
+
+// tcpSocketsOf counts the TCP connections that a process holds.
+func tcpSocketsOf(t *testing.T, pid int) (count int) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		t.Fatal(err)
+	}
+	sockets, _ := fs.NetTCP()
+	process, _ := fs.Proc(pid)
+	targets, _ := process.FileDescriptorTargets()
+	for _, socket := range sockets {
+		if slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+			count++
+		}
+	}
+	return count
+}
+
+// The receivers' workers are killed while the sender's waits for their answers.
+func TestWorkerProcessesCopyTheFiles(t *testing.T) {
+	t.Parallel()
+	for name, secure := range map[string]bool{"plain": false, "secure": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &cluster{t: t, Cluster: testcluster.Start(t, testcluster.Options{Shards: 1, Secure: secure, Flags: []string{"--memory", "512MB"}})}
+			conn := c.Nodes[0].Connect()
+			traffic.Load(conn, rows)
+			c.hold("backfill.ingest")
+			job := detach(conn)
+			c.eventually("the files to be on every replica", func() bool {
+				return c.sum(func(n *testcluster.Node) int { return n.Point("backfill.ingest").Held() }) == len(c.Nodes)
+			})
+			for _, n := range c.Nodes {
+				c.eventually("the worker to hold a copy's connection", func() bool { return tcpSocketsOf(t, workerOf(n)) > 0 })
+			}
+			for _, n := range c.Nodes {
+				if worker := workerOf(n); worker != 0 && tcpSocketsOf(t, worker) == 1 {
+					if err := syscall.Kill(worker, syscall.SIGKILL); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			c.release("backfill.ingest")
+			c.awaitJob(conn, job, "done")
+			traffic.CheckIndex(t, conn, "by_buyer", byBuyer)
+			c.eventually("the connections to close", func() bool {
+				return c.sum(func(n *testcluster.Node) int { return tcpSocketsOf(t, workerOf(n)) }) == 0
+			})
+		})
+	}
 }

@@ -26,6 +26,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"ledgerline/internal/base/cgroup"
 )
 
 // Host is the real machine.
@@ -53,6 +55,11 @@ func (Host) ProcessTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+var ownGroups = sync.OnceValue(cgroup.Own)
+
+// CPUQuota implements Processors.
+func (Host) CPUQuota() (cores float64, used time.Duration) { return ownGroups().CPUQuota() }
 
 // Runnable implements Processors.
 func (Host) Runnable() int {

@@ -67,6 +67,8 @@ type Processors interface {
 	// CoreSeconds returns how long the cores that the process may use have been taken, by
 	// anyone, and how long they have been idle. Both are zero if the system does not say.
 	CoreSeconds() (taken, idle float64)
+	// CPUQuota is that of package cgroup.
+	CPUQuota() (cores float64, used time.Duration)
 	// Runnable returns how many goroutines are waiting for a core.
 	Runnable() int
 	// SchedulingLatencies returns how long goroutines have waited for a core, in seconds.

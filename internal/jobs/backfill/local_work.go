@@ -76,6 +76,7 @@ type localWork struct {
 	waiting     atomic.Int32  // its workers that wait for a slot
 	sorts       atomic.Int32  // that have begun and not ended
 	nextSort    chan struct{} // a semaphore, held by the task whose sort is next to begin
+	sortEnded   chan struct{} // wakes that task
 	fullPace    atomic.Bool
 	resumed     atomic.Pointer[chan struct{}] // nil unless paused
 	unreachable atomic.Pointer[[]base.NodeID] // as of the last poll
@@ -139,6 +140,7 @@ func (s *Service) join(poll context.Context, o *jobSpec) (*localWork, error) {
 		exchanges:    make(map[base.NodeID]*exchange),
 		cleaned:      make(chan struct{}),
 		nextSort:     make(chan struct{}, 1),
+		sortEnded:    make(chan struct{}, 1),
 		tasks:        make(map[taskID]*task),
 	}
 	local.ctx, local.cancel = context.WithCancelCause(s.ctx)

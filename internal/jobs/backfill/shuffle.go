@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/resource/pace"
 )
@@ -25,8 +24,8 @@ const (
 	// the kernel, where the pace does not see it. Unless it is charged, hundreds of nodes all call
 	// each other as fast as they can.
 	firstCallCost = 250 * time.Microsecond
-	// sortPoll is how often the sort that is next looks whether it may begin.
-	sortPoll = 4 * time.Millisecond
+	// sortPoll is how often the sort that is next looks whether the CPU share has grown.
+	sortPoll = 25 * time.Millisecond
 	// pausePoll is how often a sort that waits for a page looks whether its job is paused.
 	pausePoll = 200 * time.Millisecond
 )
@@ -39,7 +38,7 @@ func (w *worker) withEntries(scanners []base.NodeID, use func() error) error {
 	if err := w.beginSort(); err != nil {
 		return err
 	}
-	defer w.local.sorts.Add(-1)
+	defer w.local.endSort()
 	if err := w.acquireFirstSlot(w.local.service.sortSlots); err != nil {
 		return err
 	}
@@ -73,12 +72,23 @@ func (w *worker) beginSort() error {
 		return context.Cause(w.ctx)
 	}
 	for int(local.sorts.Load()) >= sortsFor(w.coresFor(local.service.sortSlots)) {
-		if !async.Sleep(w.ctx, sortPoll) {
+		select {
+		case <-local.sortEnded:
+		case <-time.After(sortPoll):
+		case <-w.ctx.Done():
 			return context.Cause(w.ctx)
 		}
 	}
 	local.sorts.Add(1)
 	return nil
+}
+
+func (local *localWork) endSort() {
+	local.sorts.Add(-1)
+	select {
+	case local.sortEnded <- struct{}{}:
+	default:
+	}
 }
 
 // sortsFor leaves half of many cores to helpers. Sorts then end in turn, and their files are not all copied in one burst.

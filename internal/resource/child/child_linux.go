@@ -26,7 +26,10 @@ const controlDescriptor = 3
 // An order is one byte on that socket.
 type order byte
 
-const connect order = iota // it comes with the connection's socket, and perhaps a file
+const (
+	connect        order = iota // it comes with the connection's socket, and perhaps a file
+	changePriority              // to idle, or back
+)
 
 // gcPercent lets the child's heap, which is mostly large buffers, grow fivefold within its limit.
 const gcPercent = 400
@@ -40,6 +43,7 @@ const reserveDivisor = 12
 type Process struct {
 	command *exec.Cmd
 	step    int64 // see reserveDivisor
+	refused error // why its priority cannot be set
 
 	mu       sync.Mutex
 	control  *os.File
@@ -77,6 +81,7 @@ func Start(arguments []string) (*Process, error) {
 	if err := p.command.Start(); err != nil {
 		return nil, errors.Join(err, control.Close())
 	}
+	p.refused = setPolicy(p.command.Process.Pid, unix.SCHED_BATCH)
 	_ = forEachThread(p.command.Process.Pid, lowerPriority) // if it has died, Check will say so
 	return p, nil
 }
@@ -97,23 +102,23 @@ func (p *Process) Confine(part float64) {
 	}
 }
 
-// SetIdle gives the child idle priority, or ordinary priority again. A sandbox may refuse either, and
-// Linux refuses the second unless the parent is privileged or its RLIMIT_NICE allows it.
-func (p *Process) SetIdle(idle bool) (err error) {
+// SetIdle gives the child's work idle priority, or ordinary priority again. A sandbox may refuse the first.
+func (p *Process) SetIdle(idle bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if idle == p.idle || p.killed {
 		return nil
+	} else if p.refused != nil {
+		return p.refused
 	}
-	policy := uint32(unix.SCHED_BATCH)
-	if idle {
-		policy = unix.SCHED_IDLE
-	}
-	if err := setPolicy(p.command.Process.Pid, policy); err != nil {
+	if err := p.send(changePriority); err != nil {
 		return err
 	}
-	p.idle = idle
-	return forEachThread(p.command.Process.Pid, func(thread int) { _ = setPolicy(thread, policy) })
+	if p.idle = idle; !idle {
+		// A starved thread may take a second or two to get to Thread.Follow. A privileged parent spares it that.
+		_ = forEachThread(p.command.Process.Pid, func(thread int) { _ = setPolicy(thread, unix.SCHED_BATCH) })
+	}
+	return nil
 }
 
 func lastCores(cores unix.CPUSet, part float64) unix.CPUSet {
@@ -212,8 +217,12 @@ func (p *Process) Check() (time.Duration, bool) {
 		p.reserve(max(p.reserved, (int64(status.RssAnon)/p.step+1)*p.step))
 		p.mu.Unlock()
 	}
+	// Its clock, unlike its ticks, tells a process that gets very little time from one that is stopped.
+	const schedulerClock = 2
+	var clock unix.Timespec
 	stat, err := proc.Stat()
-	return time.Duration(stat.CPUTime() * float64(time.Second)), err == nil && stat.State != "Z"
+	err = errors.Join(err, unix.ClockGettime(int32(^proc.PID<<3|schedulerClock), &clock))
+	return time.Duration(clock.Nano()), err == nil && stat.State != "Z"
 }
 
 // reserve needs p.mu.
@@ -233,11 +242,11 @@ func (p *Process) WantsCPU() bool {
 	})
 }
 
-// Serve is the child. It calls serve for each connection, on a thread of its own and with the file that
+// Serve is the child. It calls serve for each connection, on a Thread of its own and with the file that
 // Dial was given, and returns when the parent has gone.
 // Up to the given number of those threads can run at once, and memory is
-// the soft limit on its heap.
-func Serve(memory int64, threads int, serve func(io.ReadWriteCloser, *os.File)) error {
+// the soft limit on its heap. The caller must be locked to the process's first thread, which cannot end.
+func Serve(memory int64, threads int, serve func(*Thread, io.ReadWriteCloser, *os.File)) error {
 	// A terminal's signals reach both processes, and the parent decides when this one ends.
 	signal.Ignore(unix.SIGINT, unix.SIGTERM)
 	// If memory runs out, the kernel should end this process and not the parent.
@@ -248,18 +257,20 @@ func Serve(memory int64, threads int, serve func(io.ReadWriteCloser, *os.File)) 
 	// With a thread for each connection, the kernel does all the scheduling.
 	runtime.GOMAXPROCS(threads + 1)
 	for {
-		_, files, err := receive()
+		order, files, err := receive()
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		go func() {
+		if order == changePriority {
+			priorityChanges.Add(1)
+			continue
+		}
+		go onThread(func(t *Thread) {
 			defer files[1].Close()
-			runtime.LockOSThread() // so that the thread's clock is the connection's
-			defer runtime.UnlockOSThread()
-			serve(files[0], files[1])
-		}()
+			serve(t, files[0], files[1])
+		})
 	}
 }
 
@@ -330,19 +341,4 @@ func setPolicy(thread int, policy uint32) error {
 		return err
 	}
 	return unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: policy, Nice: inherited.Nice}, 0)
-}
-
-// OfferIfIdle lets other threads have the core, if the calling one has idle priority. At ordinary
-// priority on a saturated machine, that would forfeit its fair share.
-func OfferIfIdle() {
-	if policy, _, _ := unix.RawSyscall(unix.SYS_SCHED_GETSCHEDULER, 0, 0, 0); policy == unix.SCHED_IDLE {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // raw, or Go would wake a thread to take over
-	}
-}
-
-// ThreadTime returns how much CPU time the calling thread has had.
-func ThreadTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
-	return time.Duration(t.Nano())
 }

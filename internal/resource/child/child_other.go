@@ -12,10 +12,17 @@ import (
 // A Process cannot exist here. See child_linux.go for what these functions do.
 type Process struct{}
 
-func Start([]string) (*Process, error)                           { return nil, errors.ErrUnsupported }
-func Serve(int64, int, func(io.ReadWriteCloser, *os.File)) error { return errors.ErrUnsupported }
-func OfferIfIdle()                                               {}
-func ThreadTime() time.Duration                                  { return 0 }
+func Start([]string) (*Process, error) { return nil, errors.ErrUnsupported }
+func Serve(int64, int, func(*Thread, io.ReadWriteCloser, *os.File)) error {
+	return errors.ErrUnsupported
+}
+
+// A Thread cannot either.
+type Thread struct{}
+
+func (*Thread) Follow()             {}
+func (*Thread) Offer()              {}
+func (*Thread) Time() time.Duration { return 0 }
 
 func (*Process) Dial(*os.File) (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }
 func (*Process) Confine(float64)                           {}

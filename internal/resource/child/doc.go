@@ -3,7 +3,8 @@
 // a thread of its that gets no CPU holds up nothing in the parent.
 //
 // At idle priority (SCHED_IDLE) the child runs only where a core has nothing else to do, and the kernel
-// wakes other threads on such a core as if it were free. But the child is promised no CPU at all.
+// wakes other threads on such a core as if it were free. But the child is promised no CPU at all, so its work
+// must be able to leave that priority again, with or without privileges (thread_linux.go).
 // At ordinary priority it can be confined to the last of the parent's cores, and the kernel then moves the
 // parent's threads to the others. Several parents on the same cores choose the same ones.
 //

@@ -70,6 +70,7 @@ type Governor struct {
 	workerTime              time.Duration // of the worker process, in all
 	workerBegan, workerSeen time.Time     // its first and its last work for the present jobs
 	spare                   float64       // cores that are idle, or used by the worker process
+	ofQuota                 float64       // cores of a control group's quota that the worker process may use
 	hasIdleTime             bool          // see Saturated
 	slowPart                float64       // of the recent requests
 	building                bool          // some of them were a job's
@@ -83,7 +84,7 @@ type Governor struct {
 // A process needs one.
 func NewGovernor(ctx context.Context) *Governor {
 	cores := float64(machine.Current().Cores())
-	g := &Governor{share: cores, minShare: minShareOf(cores)}
+	g := &Governor{share: cores, minShare: minShareOf(cores), ofQuota: math.Inf(1)}
 	g.workerCPU, g.disk, g.copies = newWorkerCPURate(cores), newDiskRate(cores), newCopyRate(cores)
 	go g.run(ctx)
 	return g

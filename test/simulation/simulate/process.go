@@ -182,6 +182,7 @@ func (*process) SleepPrecisely(ctx context.Context, d time.Duration) bool { retu
 func (p *process) Cores() int { return p.host.cores }
 
 func (*process) ProcessTime() time.Duration                     { return 0 }
+func (*process) CPUQuota() (float64, time.Duration)             { return 0, 0 }
 func (*process) CoreSeconds() (taken, idle float64)             { return 0, 0 }
 func (*process) Runnable() int                                  { return 0 }
 func (*process) SchedulingLatencies() *metrics.Float64Histogram { return new(metrics.Float64Histogram) }

@@ -100,6 +100,7 @@ func (s *servedSession) receiveFile(path string) error {
 			return err
 		}
 		s.progress.Written += int64(len(data))
+		s.progress.Received += int64(len(data))
 		return s.yield()
 	})
 	t.buffer = nil
