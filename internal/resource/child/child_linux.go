@@ -114,7 +114,8 @@ func (p *Process) SetIdle(idle bool) error {
 	if err := p.send(changePriority); err != nil {
 		return err
 	}
-	if p.idle = idle; !idle {
+	p.idle = idle
+	if !idle {
 		// A starved thread may take a second or two to get to Thread.Follow. A privileged parent spares it that.
 		_ = forEachThread(p.command.Process.Pid, func(thread int) { _ = setPolicy(thread, unix.SCHED_BATCH) })
 	}
