@@ -134,3 +134,36 @@ func TestWorkerProcessesCopyTheFiles(t *testing.T) {
 		})
 	}
 }
+
+// The first build has a node of the last release, and so neither feeds nor a secret. The second has both.
+func TestWorkerProcessesShuffleDuringAndAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, secure := range map[string]bool{"plain": false, "secure": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &cluster{t: t, Cluster: testcluster.Start(t, testcluster.Options{
+				Shards: 6, Secure: secure, Release: testcluster.LastRelease, Faults: []string{"spool.spill"}, Flags: []string{"--memory", "512MB", "--lease", "2s"},
+			})}
+			hits := func(point string) int { return c.sum(func(n *testcluster.Node) int { return n.Point(point).Hits() }) }
+			build := func() {
+				conn := c.Nodes[0].Connect()
+				conn.Do(createIndex)
+				traffic.CheckIndex(t, conn, "by_buyer", byBuyer)
+				conn.Do("DROP INDEX by_buyer")
+			}
+			traffic.Load(c.Nodes[0].Connect(), rows)
+			c.Nodes[0].Upgrade()
+			c.Nodes[1].Upgrade()
+			build()
+			if fed := hits("backfill.feed"); fed > 0 {
+				t.Errorf("%d feeds before the upgrade", fed)
+			}
+			c.Nodes[2].Upgrade()
+			c.AwaitNewest()
+			build()
+			if fed, failed := hits("backfill.feed"), hits("backfill.feed-failed"); failed >= fed {
+				t.Errorf("%d of %d feeds failed", failed, fed)
+			}
+		})
+	}
+}

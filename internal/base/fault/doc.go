@@ -79,7 +79,7 @@
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
-//   - spool.spill: All its temporary data goes to disk.
+//   - spool.spill: All its temporary data goes to disk, and a build's entries go to other nodes in feeds.
 //   - store.flush-scans: A build's or a check's scan flushes the memtable, as it must when it cannot read that apart from
 //     the files.
 //   - store.flush-ingests: Every ingest flushes the memtable, so that a small store has files to corrupt.
@@ -184,6 +184,7 @@
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.
+//   - backfill.feed, backfill.feed-failed: A node is about to feed entries to a sort on another; that one falls back to pages.
 //   - backfill.duplicates-scan: It reads the whole index.
 //   - change.queued: A job is queued.
 //   - change.rebuilding: The migration is about to try the rebuild of an index.

@@ -15,10 +15,10 @@
 //
 //  1. Scan (scan.go). The replica reads its part of the table at S, from Pebble's files and a
 //     copy of its memtable (source.go). It derives each row's index entry, and keeps the
-//     entries in a spool, partitioned by the shard that they belong on. Builds on one table
+//     entries, partitioned by the shard that they belong on (partition.go). Builds on one table
 //     share this pass (shared_scan.go).
 //  2. Load (load.go). The replica pulls its shard's entries from every scanner
-//     (shuffle.go, pull.go), sorts them, and writes them as SST files with the
+//     (shuffle.go, pull.go, feed.go), sorts them, and writes them as SST files with the
 //     timestamp S. These files are the shard's SST set. It copies them to the other
 //     replicas (distribute.go, copy.go), and each ingests them with shard.Host.Ingest.
 //     Then one small Raft entry records that the shard has the set.
@@ -43,7 +43,7 @@
 //   - All jobs on a node share one memory budget: a worker holds buffers while it
 //     holds a slot, and it holds at most one. What a node holds or sends grows with
 //     the number of shards, not with its square.
-//   - Unless something fails, a shuffle opens no connection. A node makes one call to
+//   - A shuffle opens a connection only for feedBytes or more. Otherwise a node makes one call to
 //     each other node, and one more for each full page.
 //   - Temporary data is deleted when its job ends, when no dispatcher has polled for
 //     orphanTimeout, or when the process exits.
@@ -101,13 +101,16 @@ type Config struct {
 
 // A Service runs one node's tasks of every job, and dispatches the jobs that are started on it.
 type Service struct {
-	config     Config
-	ctx        context.Context
-	cancel     context.CancelFunc
-	governor   *pace.Governor
-	workers    *bulk.Workers
-	space      *spool.Space // for partitions
-	taskMemory int
+	config        Config
+	ctx           context.Context
+	cancel        context.CancelFunc
+	governor      *pace.Governor
+	workers       *bulk.Workers
+	space         *spool.Space  // for partitions
+	dirty         *quota.Quota  // bounds the bytes of block files that are only in the page cache
+	writingBack   chan struct{} // a semaphore: see writeBackLater
+	readingBlocks chan struct{} // a semaphore: see maxBlockReaders
+	taskMemory    int
 	// A sort may wait for a scan, so sharing one set of slots could deadlock.
 	scanSlots, sortSlots *slots
 	copyTurns            sync.Map // a semaphore for each node: see maxCopies
@@ -127,19 +130,22 @@ func Open(config Config) (*Service, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	// A third of the memory keeps partitions off the disk, and another third sorted runs. The
+	// A third of the memory keeps the partitions' spools off the disk, and another third sorted runs. The
 	// buffers of scans and of sorts share the rest equally.
 	forSpool, forTasks := config.Memory/3, int(config.Memory/6)
 	parallel := min(max(forTasks/minTaskMemory, 1), machine.Current().Cores())
 	s := &Service{
-		config:      config,
-		space:       spool.NewJobSpace(config.Dir, forSpool),
-		taskMemory:  min(forTasks/parallel, maxTaskMemory),
-		scanSlots:   newSlots(parallel),
-		sortSlots:   newSlots(parallel),
-		jobs:        make(map[jobID]*localWork),
-		builds:      make(map[base.IndexID]int),
-		sharedScans: make(map[base.IndexID]*sharedScan),
+		config:        config,
+		space:         spool.NewJobSpace(config.Dir, forSpool),
+		dirty:         quota.New(config.Memory),
+		writingBack:   make(chan struct{}, 1),
+		readingBlocks: make(chan struct{}, maxBlockReaders),
+		taskMemory:    min(forTasks/parallel, maxTaskMemory),
+		scanSlots:     newSlots(parallel),
+		sortSlots:     newSlots(parallel),
+		jobs:          make(map[jobID]*localWork),
+		builds:        make(map[base.IndexID]int),
+		sharedScans:   make(map[base.IndexID]*sharedScan),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.governor = pace.NewGovernor(s.ctx)
@@ -156,6 +162,7 @@ func Open(config Config) (*Service, error) {
 	diskSpaceMethod.Handle(config.Transport, s.handleDiskSpace)
 	scansMethod.Handle(config.Transport, s.handleScans)
 	pullMethod.Handle(config.Transport, s.handlePull)
+	feedStream.Handle(config.Transport, s.handleFeed)
 	copyStream.Handle(config.Transport, s.handleCopy)
 	return s, nil
 }

@@ -21,6 +21,7 @@ var (
 	scansMethod     = relay.NewMethod[jobID, scansReply](68, "backfill.scans")
 	pullMethod      = transport.NewMethod[pullRequest, pullReply](65, "backfill.pull")
 	copyStream      = transport.NewStream(66, "backfill.copy")
+	feedStream      = transport.NewStream(120, "backfill.feed")
 )
 
 // A jobID names a job on every node.

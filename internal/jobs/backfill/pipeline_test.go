@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/spool"
@@ -81,6 +82,7 @@ func newOrders(t testing.TB, rows int, spoolMemory int64) *worker {
 // newService returns a Service that does its bulk work on goroutines.
 func newService(t testing.TB, config Config, spoolMemory int64) *Service {
 	s := &Service{config: config, governor: pace.NewGovernor(t.Context()), space: spool.NewSpace(t.TempDir(), spoolMemory), taskMemory: minTaskMemory}
+	s.config.Dir, s.dirty = t.TempDir(), quota.New(spoolMemory)
 	limits := bulk.Limits{Dir: t.TempDir(), Memory: minTaskMemory, SpoolMemory: spoolMemory}
 	s.workers = bulk.NewWorkers(t.Context(), bulk.Config{Limits: limits, Governor: s.governor})
 	t.Cleanup(s.workers.Wait)
@@ -104,19 +106,21 @@ func runPipeline(t testing.TB, w *worker, deliveries int, stageDone func(stage s
 		must(t, err)
 		return totals[0].Digest
 	}
-	entries := newPartition(w.local.service.space, 1)
+	entries := newPartition(w.local.service, 1)
 	defer entries.close()
 	w.partitions = []*partition{entries}
-	derived = read(ordersID, (*bulk.Session).Derive)
+	derived = read(ordersID, w.derive)
+	w.partitions = nil
 	stageDone("scan")
 
 	pages := make(chan *page, deliveries*len(entries.blocks[0]))
-	for _, b := range entries.blocks[0] {
-		data, err := entries.spool.Get(b, new([]byte))
+	for next := new(pagePosition); next != nil; {
+		p, err := w.local.findPage([]*partition{entries}, 0, next.Blocks, extentPageBytes)
 		must(t, err)
 		for range deliveries {
-			pages <- &page{Blocks: []block{{Data: data}}}
+			pages <- &p
 		}
+		next = p.Next
 	}
 	close(pages)
 	must(t, w.openSession())

@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/storage/spool"
@@ -19,6 +20,12 @@ import (
 // among hundreds of nodes each pair has only a few kilobytes to exchange, which cost less than
 // opening a connection. A page is small enough that foreground RPCs do not wait long behind it.
 const pageBytes = 128 << 10
+
+// extentPageBytes is the same for blocks that stay in their files.
+const extentPageBytes = 2 << 20
+
+// maxBlockReaders bounds the pulls that have a block file open.
+const maxBlockReaders = 8
 
 // pullRetryTimeout is longer than a slow first connection takes, and shorter than a partition.
 const pullRetryTimeout = 5 * time.Second
@@ -39,6 +46,7 @@ type pullRequest struct {
 	// blocks of each one that fits in what is left of SpareBytes.
 	Others     []base.ShardID
 	SpareBytes int
+	MayFeed    bool // the caller would rather open a feed for a large destination
 }
 
 func (r *pullRequest) Wire(c *wire.Codec) {
@@ -48,6 +56,9 @@ func (r *pullRequest) Wire(c *wire.Codec) {
 	r.After.Wire(c)
 	wire.Slice(c, &r.Others, wire.Uint[base.ShardID])
 	wire.Int(c, &r.SpareBytes)
+	if c.Since(wire.V7, r.MayFeed) {
+		c.Bool(&r.MayFeed)
+	}
 }
 
 // A pagePosition says where among a destination's blocks a page starts. The zero value is the first block.
@@ -66,14 +77,22 @@ type page struct {
 	Destination base.ShardID
 	Blocks      []block
 	Next        *pagePosition // nil on the last page
+	NeedsFeed   bool          // the page is empty, because the destination is large: see feed.go
 
-	firstCall bool // it answered the first call to a node, which costs firstCallCost; this field is not sent
+	// These fields are not sent.
+	firstCall bool          // it answered the first call to a node, which costs firstCallCost
+	extents   []bulk.Extent // more blocks, in this node's files
+	feed      *bulk.Feed    // if set, the blocks are to be read from it, and receipts told of that
+	receipts  chan<- bulk.Receipt
 }
 
 func (p *page) Wire(c *wire.Codec) {
 	wire.Uint(c, &p.Destination)
 	wire.Messages(c, &p.Blocks)
 	wire.Optional(c, &p.Next)
+	if c.Since(wire.V7, p.NeedsFeed) {
+		c.Bool(&p.NeedsFeed)
+	}
 }
 
 type block struct {
@@ -185,11 +204,11 @@ func (local *localWork) pull(ctx context.Context, node base.NodeID, request *pul
 }
 
 // handlePull needs no pacing of its own, because its caller is paced.
-func (s *Service) handlePull(ctx context.Context, _ base.NodeID, request *pullRequest) (*pullReply, error) {
-	return shard.UnlessSidelined(ctx, s.config.Shards, func(ctx context.Context) (*pullReply, error) { return s.readPages(ctx, request) })
+func (s *Service) handlePull(ctx context.Context, from base.NodeID, request *pullRequest) (*pullReply, error) {
+	return shard.UnlessSidelined(ctx, s.config.Shards, func(ctx context.Context) (*pullReply, error) { return s.readPages(ctx, from, request) })
 }
 
-func (s *Service) readPages(ctx context.Context, request *pullRequest) (*pullReply, error) {
+func (s *Service) readPages(ctx context.Context, from base.NodeID, request *pullRequest) (*pullReply, error) {
 	local := s.find(request.Job)
 	if local == nil {
 		return nil, errNoJob
@@ -202,17 +221,21 @@ func (s *Service) readPages(ctx context.Context, request *pullRequest) (*pullRep
 		return nil, err
 	}
 	reply := new(pullReply)
-	if reply.Page, err = local.readPage(scans, request.Destination, request.After.Blocks); err != nil {
+	read := func(destination base.ShardID, after int) (page, error) {
+		if from == s.config.Transport.Self() {
+			return local.findPage(scans, destination, after, extentPageBytes)
+		}
+		return local.readPage(ctx, scans, destination, after)
+	}
+	if request.MayFeed && (bytesFor(scans, request.Destination) >= feedBytes || fault.On("spool.spill")) {
+		reply.Page.NeedsFeed = true
+	} else if reply.Page, err = read(request.Destination, request.After.Blocks); err != nil {
 		return nil, err
 	}
 	spare := request.SpareBytes
 	for _, other := range request.Others {
-		size := 0
-		for _, scan := range scans {
-			size += scan.bytes[other]
-		}
-		if size <= spare {
-			p, err := local.readPage(scans, other, 0)
+		if size := bytesFor(scans, other); size <= spare {
+			p, err := read(other, 0)
 			if err != nil {
 				return nil, err
 			}
@@ -242,28 +265,63 @@ func (local *localWork) scansOf(ctx context.Context, sources []base.ShardID) ([]
 	return scans, nil
 }
 
-// readPage returns a page of a destination's blocks, skipping the given number of them.
-func (local *localWork) readPage(scans []*partition, destination base.ShardID, after int) (page, error) {
+func bytesFor(scans []*partition, destination base.ShardID) (size int) {
+	for _, scan := range scans {
+		size += scan.bytes[destination]
+	}
+	return size
+}
+
+// readPage is findPage for another node: it reads the blocks that are in files.
+func (local *localWork) readPage(ctx context.Context, scans []*partition, destination base.ShardID, after int) (page, error) {
+	p, err := local.findPage(scans, destination, after, pageBytes)
+	if err != nil || len(p.extents) == 0 {
+		return p, err
+	}
+	select {
+	case local.service.readingBlocks <- struct{}{}:
+		defer func() { <-local.service.readingBlocks }()
+	case <-ctx.Done():
+		return page{}, context.Cause(ctx)
+	}
+	err = bulk.ReadExtents(p.extents, func(data []byte) error {
+		p.Blocks = append(p.Blocks, block{slices.Clone(data), spool.Checksum(data)})
+		return nil
+	})
+	p.extents = nil
+	return p, err
+}
+
+// findPage returns a page of a destination's blocks, skipping the given number of them. It leaves up to
+// about extentBytes of them in their files.
+func (local *localWork) findPage(scans []*partition, destination base.ShardID, after, extentBytes int) (page, error) {
 	p := page{Destination: destination}
-	skip, size := after, 0
-	var buffer []byte
+	skip, spooled, all := after, 0, 0
 	for _, scan := range scans {
 		blocks := scan.blocks[destination]
 		skipped := min(skip, len(blocks))
 		skip -= skipped
 		for _, b := range blocks[skipped:] {
-			if size >= pageBytes {
-				p.Next = &pagePosition{Blocks: after + len(p.Blocks), Incarnation: local.incarnation}
+			if spooled >= pageBytes || all >= extentBytes {
+				p.Next = &pagePosition{Blocks: after + len(p.Blocks) + len(p.extents), Incarnation: local.incarnation}
 				return p, nil
 			}
-			data, err := scan.spool.Get(b, &buffer)
-			if err != nil {
+			if b.extent.Path != "" {
+				p.extents, all = append(p.extents, b.extent), all+b.extent.Length
+			} else if data, err := scan.spool.Get(b.spooled, new([]byte)); err != nil {
 				return page{}, err
+			} else {
+				p.Blocks, spooled, all = append(p.Blocks, block{data, spool.Checksum(data)}), spooled+len(data), all+len(data)
 			}
-			buffer = nil // the page keeps it
-			p.Blocks, size = append(p.Blocks, block{data, spool.Checksum(data)}), size+len(data)
 			fault.Reach("backfill.shuffle")
 		}
 	}
 	return p, nil
+}
+
+func (p *page) blockData() (blocks [][]byte) {
+	for _, b := range p.Blocks {
+		blocks = append(blocks, b.Data)
+	}
+	return blocks
 }

@@ -46,7 +46,7 @@ func newShuffler(t *testing.T, entries [4]int) *shuffler {
 	})
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, source := range allShards(fourShards{}) {
-		scan := &task{done: make(chan struct{}), entries: newPartition(s.space, len(entries))}
+		scan := &task{done: make(chan struct{}), entries: newPartition(s, len(entries))}
 		t.Cleanup(scan.entries.close)
 		for destination, count := range entries {
 			for ; count > 0; count -= blockEntries {

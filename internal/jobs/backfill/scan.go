@@ -1,12 +1,9 @@
 package backfill
 
 import (
-	"sync"
-
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/jobs/backfill/bulk"
-	"ledgerline/internal/storage/spool"
+	"ledgerline/internal/storage/store"
 )
 
 // scan derives the entries of the shard's rows, and partitions them by destination shard. It does
@@ -28,14 +25,17 @@ func (w *worker) scan(r *result) (*partition, error) {
 	}
 	w.partitions = nil
 	for range 1 + len(w.companions) {
-		w.partitions = append(w.partitions, newPartition(service.space, w.local.layout.IDBound()))
+		w.partitions = append(w.partitions, newPartition(service, w.local.layout.IDBound()))
 	}
-	totals, err := w.readInParallel(table, (*bulk.Session).Derive, (*bulk.Session).FinishBlocks)
+	totals, err := w.readInParallel(table, w.derive, (*bulk.Session).FinishBlocks)
 	if err != nil {
 		for _, entries := range w.partitions {
 			entries.close()
 		}
 		return nil, err
+	}
+	for _, entries := range w.partitions {
+		entries.writeBackLater()
 	}
 	w.serveCompanions(table, totals[1:], w.partitions[1:])
 	r.Rows, r.Digest = totals[0].Rows, totals[0].Digest
@@ -44,28 +44,15 @@ func (w *worker) scan(r *result) (*partition, error) {
 	return w.partitions[0], nil
 }
 
-// A partition holds the entries derived from one shard, as compressed blocks
-// of records for each destination. All share one spool, and so one file.
-type partition struct {
-	spool *spool.Spool
-
-	mu     sync.Mutex      // needed until the scan ends; then it is only read
-	blocks [][]spool.Block // by destination
-	bytes  []int           // of those
+// derive is Session.Derive, for w or one of its helpers. It then writes back what the page cache should not keep.
+func (w *worker) derive(session *bulk.Session, table *store.Segment) error {
+	if err := session.Derive(table); err != nil {
+		return err
+	}
+	for _, entries := range w.partitions {
+		if err := entries.writeBack(session, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
-
-func newPartition(space *spool.Space, shards int) *partition {
-	return &partition{spool: space.New(), blocks: make([][]spool.Block, shards), bytes: make([]int, shards)}
-}
-
-// put stores a block, and returns how many bytes that has written to disk.
-func (p *partition) put(destination base.ShardID, data []byte) (written int64, err error) {
-	block, err := p.spool.Put(data)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.blocks[destination] = append(p.blocks[destination], block)
-	p.bytes[destination] += len(data)
-	return block.DiskBytes(), err
-}
-
-func (p *partition) close() { p.spool.Close() }

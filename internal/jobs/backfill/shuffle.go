@@ -11,6 +11,9 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/resource/pace"
 )
 
@@ -51,7 +54,7 @@ func (w *worker) withEntries(scanners []base.NodeID, use func() error) error {
 		return err
 	}
 	if len(scanners) > 0 {
-		g := gatherer{worker: w, scanners: scanners}
+		g := gatherer{worker: w, scanners: scanners, sort: w.session}
 		if err := g.gather(); err != nil {
 			return err
 		}
@@ -97,6 +100,7 @@ func sortsFor(cores int) int { return max(1, min(cores, 2), (cores+1)/2) }
 // A gatherer pulls one destination's entries into a sorter.
 type gatherer struct {
 	worker     *worker
+	sort       *bulk.Session // the worker's
 	scanners   []base.NodeID // by source
 	spareBytes int           // see pullRequest
 	pages      chan *page    // from the pulls
@@ -148,7 +152,6 @@ func (w *worker) withForks(loop func(*worker) error) error {
 // sortPages is one worker's loop of adding pages to the sort. It adds helpers only once the
 // entries have overflowed one buffer.
 func (w *worker) sortPages(pages <-chan *page) error {
-	var blocks [][]byte
 	for !w.shouldStop() {
 		began := time.Now()
 		p, err := w.nextPage(pages)
@@ -166,12 +169,8 @@ func (w *worker) sortPages(pages <-chan *page) error {
 		if p.firstCall {
 			use.CPU = firstCallCost
 		}
-		blocks = blocks[:0]
-		for _, b := range p.Blocks {
-			blocks = append(blocks, b.Data)
-		}
 		w.pace.Account(use, w.local.fullPace.Load())
-		if err := w.session.Add(blocks); err != nil {
+		if err := w.addPage(p); err != nil {
 			return err
 		}
 	}
@@ -179,6 +178,17 @@ func (w *worker) sortPages(pages <-chan *page) error {
 		return nil
 	}
 	return w.session.Flush()
+}
+
+func (w *worker) addPage(p *page) error {
+	if p.feed == nil {
+		return w.session.Add(p.blockData(), p.extents)
+	}
+	receipt, err := w.session.AddFrom(p.feed)
+	if err == nil {
+		p.receipts <- receipt
+	}
+	return err
 }
 
 // nextPage returns nil after the last. It yields if the job is paused, since a page may wait for a scan that the pause has stopped.
@@ -226,7 +236,7 @@ func (g *gatherer) fetch(ctx context.Context, node base.NodeID, sources []base.S
 	if failures > 0 || !g.worker.local.isUnreachable(node) {
 		err = g.pull(ctx, node, sources)
 	}
-	if err == nil || isPermanent(err) || ctx.Err() != nil {
+	if err == nil || isPermanent(err) || errors.Is(err, bulk.ErrLost) || ctx.Err() != nil {
 		return err
 	}
 	failures++
@@ -245,24 +255,36 @@ func (g *gatherer) fetch(ctx context.Context, node base.NodeID, sources []base.S
 func (g *gatherer) pull(ctx context.Context, node base.NodeID, sources []base.ShardID) error {
 	local := g.worker.local
 	request := pullRequest{Job: local.id, Sources: sources, Destination: g.worker.shard, SpareBytes: g.spareBytes}
+	request.MayFeed = node != g.worker.Transport.Self() && g.worker.Version() >= wire.V7
 	p, err := local.firstPage(ctx, node, request)
 	if err != nil {
 		return err
 	}
-	for {
-		select {
-		case g.pages <- p:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	for request.MayFeed = false; ; {
+		if p.NeedsFeed {
+			// Pages take over from a feed that fails, from the start: they have their retries, and any route.
+			if err := g.feed(ctx, node, sources); err == nil || errors.Is(err, bulk.ErrLost) || ctx.Err() != nil {
+				return err
+			}
+			fault.Reach("backfill.feed-failed")
+		} else if err := g.deliver(ctx, p); err != nil || p.Next == nil {
+			return err
+		} else {
+			request.After = *p.Next
 		}
-		if p.Next == nil {
-			return nil
-		}
-		request.After = *p.Next
 		reply, err := local.pull(ctx, node, &request)
 		if err != nil {
 			return err
 		}
 		p = &reply.Page
+	}
+}
+
+func (g *gatherer) deliver(ctx context.Context, p *page) error {
+	select {
+	case g.pages <- p:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

@@ -37,6 +37,7 @@ type worker struct {
 	// Of a scan:
 	companions []*localWork
 	partitions []*partition // its own, and then those of its companions
+	blockFiles []*blockFile // the session's, one of each
 }
 
 // queue marks a task that has done nothing yet as waiting, until the returned function is called.
@@ -90,6 +91,11 @@ func (w *worker) openSession() (err error) {
 	for _, c := range w.companions {
 		setup.Targets = append(setup.Targets, c.target)
 	}
+	w.blockFiles = nil
+	for _, entries := range w.partitions {
+		f := entries.newFile()
+		w.blockFiles, setup.BlockFiles = append(w.blockFiles, f), append(setup.BlockFiles, f.path)
+	}
 	w.session, err = w.local.service.workers.Open(setup, w.supervise)
 	return err
 }
@@ -115,6 +121,10 @@ func (w *worker) supervise(p *bulk.Progress) (fullPace bool, err error) {
 	w.chargeExpressions(p.ExprBytes)
 	written := p.Written
 	for _, b := range p.Blocks {
+		if b.Extent != nil {
+			w.partitions[b.Target].note(b.Destination, w.blockFiles[b.Target], *b.Extent)
+			continue
+		}
 		spilled, err := w.partitions[b.Target].put(b.Destination, b.Data)
 		if err != nil {
 			return false, err

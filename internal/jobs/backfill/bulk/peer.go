@@ -26,7 +26,13 @@ type Peer struct {
 	Secret []byte
 }
 
-var errWrongPeer = errors.New("the peer does not know the connection's secret")
+// canLeave reports whether another process could serve the peer, if there is one.
+func (p Peer) canLeave() bool { return p.Conn == nil || p.File != nil }
+
+var (
+	errWrongPeer = errors.New("the peer does not know the connection's secret")
+	errPeerStays = errors.New("the connection cannot be handed to the worker process")
+)
 
 // encrypt returns TLS over conn. Both ends derive the same key pair from the secret, and accept no other.
 func encrypt(conn io.ReadWriter, secret []byte, client bool) io.ReadWriter {

@@ -44,13 +44,15 @@ func (p *pipe) send(m wire.Message) error {
 }
 
 // receive fills m, whose bytes are valid until the pipe is next used.
-func (p *pipe) receive(m wire.Message) error {
+func (p *pipe) receive(m wire.Message) error { return p.receiveWithin(maxFrameBytes, m) }
+
+func (p *pipe) receiveWithin(limit uint32, m wire.Message) error {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(p.conn, header[:]); err != nil {
 		return err
 	}
 	length := binary.BigEndian.Uint32(header[:])
-	if length > maxFrameBytes {
+	if length > limit {
 		return errCorruptFrame
 	}
 	p.buffer = slices.Grow(p.buffer[:0], int(length))[:length]

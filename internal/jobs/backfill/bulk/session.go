@@ -1,5 +1,5 @@
 // Package bulk does the work of a backfill that grows with the number of rows: it reads segments
-// of an index, derives and partitions entries, sorts them, writes them as SST files, copies those to
+// of an index, derives and shuffles entries, sorts them, writes them as SST files, copies those to
 // other nodes and hashes them. It knows nothing of the cluster. Package backfill decides what is done where,
 // and makes the connections.
 //
@@ -52,9 +52,12 @@ type Session struct {
 	fullPace  bool
 }
 
-func openSession(dial dialer, setup Setup, supervise Supervisor) (*Session, error) {
-	socket, err := dial()
-	if err != nil {
+func openSession(dial dialer, peer Peer, setup Setup, supervise Supervisor) (*Session, error) {
+	setup.Secret = peer.Secret
+	socket, err := dial(peer)
+	if err == errPeerStays {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrLost, err)
 	}
 	s := &Session{dial: dial, conn: &conn{socket: socket}, setup: setup, supervise: supervise}
@@ -121,11 +124,56 @@ func (s *Session) BeginSort() error {
 // Fork returns a session that shares the sort of s, for another goroutine. It can add entries, and
 // must then call Flush before s ends the input. Or it can write ranges.
 func (s *Session) Fork(supervise Supervisor) (*Session, error) {
-	return openSession(s.dial, s.setup, supervise)
+	return openSession(s.dial, Peer{}, s.setup, supervise)
 }
 
 // Add adds the entries of some Blocks to the sort. An entry that is added twice comes out once.
-func (s *Session) Add(blocks [][]byte) error { return s.run(&command{Op: add, Blocks: blocks}) }
+func (s *Session) Add(blocks [][]byte, extents []Extent) error {
+	return s.run(&command{Op: add, Blocks: blocks, Extents: extents})
+}
+
+// SendBlocks sends some Blocks to the session's Peer, which is a Feed there. A call with none ends the series.
+func (s *Session) SendBlocks(blocks [][]byte, extents []Extent) error {
+	return s.run(&command{Op: sendBlocks, Blocks: blocks, Extents: extents})
+}
+
+// A Feed is a Peer that sends blocks to a sort.
+type Feed struct {
+	*Session
+	loan uint64
+}
+
+// OpenFeed returns a Feed for the sort of s, which the caller must close. Any goroutine may call it.
+func (s *Session) OpenFeed(peer Peer) (*Feed, error) {
+	lender, err := openSession(s.dial, peer, Setup{Layout: s.setup.Layout}, func(*Progress) (bool, error) { return false, nil })
+	if err != nil {
+		return nil, err
+	}
+	f := &Feed{lender, rand.Uint64() | 1}
+	if err := f.run(&command{Op: lendPeer, Loan: f.loan}); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// A Receipt says what AddFrom has read.
+type Receipt struct {
+	Bytes   int64
+	Ended   bool   // the series is complete
+	Problem string // why the Feed has failed, which does the sort no harm
+}
+
+// AddFrom is Add for the next few megabytes of a Feed. Each call may be made on another fork.
+func (s *Session) AddFrom(f *Feed) (Receipt, error) {
+	err := s.run(&command{Op: addFromPeer, Loan: f.loan})
+	return s.Result.Receipt, err
+}
+
+// WriteBack has the kernel write a part of a block file to disk, in small steps.
+func (s *Session) WriteBack(part Extent) error {
+	return s.run(&command{Op: writeBack, Extents: []Extent{part}})
+}
 
 // Flush writes out the session's sort buffer, and frees it.
 func (s *Session) Flush() error { return s.run(&command{Op: flush}) }

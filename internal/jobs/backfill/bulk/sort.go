@@ -59,24 +59,19 @@ func (s *servedSession) closeSort() {
 	}
 }
 
-func (s *servedSession) add(blocks [][]byte) error {
+func (s *servedSession) add(block []byte) error {
 	own := s.sorting
-	for _, block := range blocks {
-		records, err := unpack(block, &own.unpacked)
-		if err != nil {
-			return err
-		}
-		entries, err := own.sorter.AddBlock(records)
-		if err != nil {
-			return err
-		}
-		s.progress.Entries += int64(entries * addingHalves / 2)
-		if err := s.yield(); err != nil {
-			return err
-		}
+	records, err := unpack(block, &own.unpacked)
+	if err != nil {
+		return err
 	}
+	entries, err := own.sorter.AddBlock(records)
+	if err != nil {
+		return err
+	}
+	s.progress.Entries += int64(entries * addingHalves / 2)
 	s.result.Runs = own.sorter.Runs()
-	return nil
+	return s.yield()
 }
 
 func (s *servedSession) split(n int) (err error) {

@@ -23,15 +23,35 @@ const windowChunks = 4
 // A transfer is a session's connection to its Peer.
 type transfer struct {
 	pipe
+	socket         unchargedConn // beneath any TLS
 	unacknowledged int
 }
 
-// connect returns the session's transfer. The side that sends the files is the client of TLS.
-func (s *servedSession) connect(sends bool) *transfer {
+// An unchargedConn leaves the waits for a peer out of a session's time slices. Or else each side would be
+// throttled for the time in which the other was.
+type unchargedConn struct {
+	conn  io.ReadWriter
+	pacer pacer
+}
+
+func (c *unchargedConn) Read(p []byte) (n int, err error) {
+	c.pacer.block(func() { n, err = c.conn.Read(p) })
+	return n, err
+}
+
+func (c *unchargedConn) Write(p []byte) (n int, err error) {
+	c.pacer.block(func() { n, err = c.conn.Write(p) })
+	return n, err
+}
+
+// connect returns the session's transfer. The side whose node has opened the stream is the client of TLS: it must speak
+// first, since the other side's bytes could still be read by that node's own TLS.
+func (s *servedSession) connect(opened bool) *transfer {
 	if s.transfer == nil {
-		s.transfer = &transfer{pipe: pipe{conn: s.peer}}
+		t := &transfer{socket: unchargedConn{s.peer, s.pacer}}
+		s.transfer, t.conn = t, &t.socket
 		if len(s.Secret) > 0 {
-			s.transfer.conn = encrypt(s.peer, s.Secret, sends)
+			t.conn = encrypt(t.conn, s.Secret, opened)
 		}
 	}
 	return s.transfer
