@@ -145,6 +145,11 @@ func TestWorkerProcessesShuffleDuringAndAfterAnUpgrade(t *testing.T) {
 				Shards: 6, Secure: secure, Release: testcluster.LastRelease, Faults: []string{"spool.spill"}, Flags: []string{"--memory", "512MB", "--lease", "2s"},
 			})}
 			hits := func(point string) int { return c.sum(func(n *testcluster.Node) int { return n.Point(point).Hits() }) }
+			upgrade := func(n *testcluster.Node) {
+				n.Stop()
+				n.Upgrade()
+				n.Restart()
+			}
 			build := func() {
 				conn := c.Nodes[0].Connect()
 				conn.Do(createIndex)
@@ -152,13 +157,13 @@ func TestWorkerProcessesShuffleDuringAndAfterAnUpgrade(t *testing.T) {
 				conn.Do("DROP INDEX by_buyer")
 			}
 			traffic.Load(c.Nodes[0].Connect(), rows)
-			c.Nodes[0].Upgrade()
-			c.Nodes[1].Upgrade()
+			upgrade(c.Nodes[0])
+			upgrade(c.Nodes[1])
 			build()
 			if fed := hits("backfill.feed"); fed > 0 {
 				t.Errorf("%d feeds before the upgrade", fed)
 			}
-			c.Nodes[2].Upgrade()
+			upgrade(c.Nodes[2])
 			c.AwaitNewest()
 			build()
 			if fed, failed := hits("backfill.feed"), hits("backfill.feed-failed"); failed >= fed {
