@@ -205,6 +205,8 @@ This page is generated. [README.md](README.md) says how.
 | [1961](1961-read-the-side-log-ahead.md) | Read the side log during the backfill, and hold its writes | current |
 | [1962](1962-forecast-the-load-from-the-scan.md) | Forecast a build's load from what its scans derive | current |
 | [2140](2140-a-sample-sort-and-short-loops.md) | Sort short entries in one buffer, and spend fewer instructions on a row | current. It changes the sort of [1960](1960-a-build-works-in-batches.md) |
+| [4780](4780-workers-copy-the-files.md) | The worker processes copy an index's files, on sockets that the nodes hand over | current. It changes [250](250-bulk-work-in-a-worker-process.md) |
+| [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
 
 ### Bugs that independent checks found
 
@@ -239,6 +241,7 @@ This page is generated. [README.md](README.md) says how.
 | [1982](1982-pace-drops-samples-and-scrapes.md) | Pace the deletion of a dropped index and the planner's samples, and make a scrape cheap | current |
 | [2141](2141-keep-other-work-out-of-a-short-build.md) | Keep other work out of a short build, and spread its own | current. It changes the numbers of [1980](1980-idle-priority-with-a-yield.md) |
 | [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
+| [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | current. It changes [1980](1980-idle-priority-with-a-yield.md) |
 
 ## Migrations and DDL in blocks
 
