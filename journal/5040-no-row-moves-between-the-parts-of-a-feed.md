@@ -17,4 +17,7 @@ Subject: The change feed (bug).
 
 We first meant to refuse every `USING` on a key's column. That is needless: with the same hash function, the old row and the new row that have one key are in one part, whichever rows they were. So `int` to `bigint`, the usual case, goes through.
 
+An independent check found the way round the rule: `SET UNLOGGED`, any change, and `SET LOGGED`. An undivided feed then sends a truncation. A divided one sent deletions of the rows that were left, so its copy kept those that had been deleted meanwhile. Leaving is now refused in the same two places.
+A table that takes a dropped one's name is a new table, and gets no truncation in any feed.
+
 The cost: under a divided publication `FOR ALL TABLES`, a table must get its key in `CREATE TABLE`.

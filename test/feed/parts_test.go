@@ -63,4 +63,12 @@ func TestNoRowMovesBetweenTheParts(t *testing.T) {
 	conn.Do("ALTER PUBLICATION late DROP TABLE t")
 	late.start(n)
 	late.catchUp(conn, func(changes []change) { t.Errorf("it gets %v", changes) })
+
+	all := subscribe(t, conn, "whole", "FOR ALL TABLES WITH (part = '0/2')")
+	conn.Fails(pgerr.NotInPrerequisiteState, "ALTER TABLE t SET UNLOGGED")
+	conn.Do("DROP PUBLICATION whole")
+	conn.Do("ALTER TABLE t SET UNLOGGED")
+	conn.Do("CREATE PUBLICATION whole FOR ALL TABLES WITH (part = '0/2')")
+	all.start(n)
+	all.expectFailure(pgerr.NotInPrerequisiteState)
 }

@@ -66,7 +66,7 @@ func (p *period) addTruncation(in step, tables []Relation) error {
 // noteReplaced decides what is sent of one table of following.
 func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog.Table) error {
 	operations, old, needs := p.selected.operationsOn(following, t), p.past.TableByID(t.ID), p.past.Needs[t.ID]
-	if operations != 0 && old != nil {
+	if old != nil && p.selected.operationsOn(p.past.Schema, old)|operations != 0 {
 		if err := p.checkParts(p.through, old, t); err != nil {
 			return err
 		}
@@ -103,13 +103,13 @@ func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog
 	return nil
 }
 
-// checkParts stops a divided feed where a table's rows move between parts. One part's deletion of a row could otherwise reach
-// a copy after another's insertion. ALTER TABLE refuses to move them, but a publication also holds for what came before it.
+// checkParts stops a divided feed where a table's rows move between parts, or out of its sight. One part's deletion of a row could
+// otherwise reach a copy after another's insertion, or never. ALTER TABLE refuses both, but a publication also holds for what came before it.
 func (p *period) checkParts(at base.Timestamp, was, is *catalog.Table) error {
-	if p.selected[0].Parts <= 1 || at <= p.start || is.PlacesRowsLike(was) {
+	if p.selected[0].Parts <= 1 || at <= p.start || is.PlacesRowsLike(was) && (was.Unlogged || !is.Unlogged) {
 		return nil
 	}
-	return pgerr.New(pgerr.NotInPrerequisiteState, "cannot publish a part of table %q across a change of its primary key", is.Name).
+	return pgerr.New(pgerr.NotInPrerequisiteState, "cannot publish a part of table %q across SET UNLOGGED or a change of its primary key", is.Name).
 		WithHint("Leave the table out of the publication until that has passed. Then copy it again.")
 }
 

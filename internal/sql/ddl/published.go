@@ -35,6 +35,9 @@ func (a *alterer) setUnlogged() error {
 		return nil
 	}
 	listed, err := a.Env.Session.(PublishingSession).IsListed(a.Env.Context, a.Schema().DatabaseOf(t.Namespace).ID, t.ID)
+	if err == nil && !listed { // when it came back, nothing could tell a divided feed which rows its copy still has
+		listed, err = a.Env.Session.(PublishingSession).IsDivided(a.Env.Context, a.Schema(), a.old)
+	}
 	if listed {
 		return pgerr.New(pgerr.NotInPrerequisiteState, "cannot change table %q to unlogged because it is part of a publication", t.Name).
 			WithDetail("Unlogged relations cannot be replicated.")
