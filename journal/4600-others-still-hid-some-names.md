@@ -33,7 +33,8 @@ Of about 340 statements under `WHEN OTHERS`, these were hidden although PostgreS
 
 `orders.total` keeps its code, because PL/pgSQL looks for a variable only after 42703. For the operator classes we first meant to take any implicit cast, but PostgreSQL refuses `int8_ops` on an `int`.
 Six rarer refusals are still hidden: `'0x10'::float8`, `SET lock_timeout = '0x10'`, the zone `posix/Europe/Paris`, `t.ctid%TYPE`, `COMMENT ON TYPE` of a table, and `ALTER TABLE` that gives a view's column a default.
-They were mended later. The first three now have PostgreSQL's value, which also showed that `'010'` is octal in a setting. `%TYPE` asks the table. The last two carry the flag of our limit, for every relation and every subcommand.
+They were mended later. The first three now have PostgreSQL's value, which also showed that `'010'` is octal in a setting. `%TYPE` asks the table. For the last two we flagged those statements, and a second check found eleven neighbours in 85, such as `LIKE` of a view.
+So the flag is now set by the lookups themselves: one that finds another kind of object than it takes gives `pgerr.WrongKind`. `OTHERS` then also misses `TRUNCATE` of a view, which is loud. `DROP` has its own check, which equals PostgreSQL's.
 
 **A regression.** `OTHERS` used to catch each 0A000 whose message did not end in "is not supported", and now caught hardly any. We marked as PostgreSQL's those that it always gives too, such as `FOR UPDATE` with an aggregate.
 We left the others, since a wrong mark hides a missing feature. PostgreSQL allows `FOR UPDATE` on the nullable side of a join that it can make an inner one, and a set-returning function in some places where we do not.

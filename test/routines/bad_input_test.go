@@ -48,7 +48,8 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"date 'Weds Sept 8 1999'":     "1999-09-08",
 
 		"'-0x1A'::float8": "-26",
-		"'0x'::float8":    "22P02",
+		"set_config('lock_timeout', '0x1.8p1', true)": "3ms",
+		"'0x'::float8": "22P02",
 		"set_config('lock_timeout', '0x10', true)":                          "16ms",
 		"set_config('lock_timeout', '010 s', true)":                         "8s",
 		"set_config('lock_timeout', '08', true)":                            "22023",
@@ -86,8 +87,13 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	} {
 		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
 	}
-	conn.Do("CREATE VIEW items AS SELECT * FROM item")
-	for _, statement := range []string{"COMMENT ON TYPE item IS 'a'", "ALTER TABLE items ALTER id SET DEFAULT 1"} {
+	conn.Do("CREATE VIEW items AS SELECT * FROM item; CREATE TYPE pair AS (a int); CREATE SEQUENCE s; CREATE INDEX by_id ON item (id)")
+	conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN DECLARE x s.last_value%TYPE; BEGIN END; EXCEPTION WHEN OTHERS THEN NULL; END$$")
+	conn.Do("DO $$BEGIN DROP TABLE items; EXCEPTION WHEN OTHERS THEN NULL; END$$")
+	for _, statement := range []string{
+		"COMMENT ON TYPE item IS 'a'", "COMMENT ON TYPE int4 IS 'a'", "COMMENT ON TYPE _item IS 'a'", "ALTER TABLE items ALTER id SET DEFAULT 1",
+		"CREATE TABLE copy (LIKE items)", "ANALYZE items", "ALTER TYPE pair RENAME TO couple", "ALTER TABLE by_id RENAME id TO key", "COMMENT ON COLUMN pair.a IS 'a'",
+	} {
 		conn.Fails(pgerr.WrongObjectType, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
 	}
 	conn.Do("DROP FUNCTION IF EXISTS gcd(int, int)")

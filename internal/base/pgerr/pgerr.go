@@ -44,6 +44,12 @@ func New(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+// WrongKind is the error of a lookup that has found another kind of object than it takes. PostgreSQL often takes more
+// kinds, such as a view in LIKE or a table in COMMENT ON TYPE, so this counts as our limit.
+func WrongKind(format string, args ...any) *Error {
+	return New(WrongObjectType, format, args...).AsOurLimit()
+}
+
 // Unsupported returns the error for a feature that Ledgerline lacks.
 func Unsupported(format string, args ...any) *Error {
 	return New(FeatureNotSupported, format+" is not supported", args...)

@@ -17,10 +17,11 @@ import (
 
 // Routines is how a binder finds the functions that users have defined. The zero value finds none.
 type Routines struct {
-	Schema *catalog.Schema
-	Find   func(name *pg.RangeVar) []*catalog.Table
-	Object func(name *pg.RangeVar) *catalog.Table
-	Path   catalog.Path
+	HasRelation func(*pg.RangeVar) bool
+	Schema      *catalog.Schema
+	Find        func(name *pg.RangeVar) []*catalog.Table
+	Object      func(name *pg.RangeVar) *catalog.Table
+	Path        catalog.Path
 	// ImpliedExtensions offers the names of every extension, whether or not the database has it.
 	ImpliedExtensions bool
 }
@@ -70,6 +71,11 @@ func (r Routines) RowType(n *pg.TypeName) *catalog.Table {
 		return t
 	}
 	return nil
+}
+
+// namesRelation reports whether a type has the name of any relation. PostgreSQL reads a sequence's columns through it.
+func (r Routines) namesRelation(n *pg.TypeName) bool {
+	return r.HasRelation != nil && r.HasRelation(RelationName(n.Names))
 }
 
 // The stored clauses in which a call of any routine can be bound.

@@ -100,7 +100,7 @@ func (b *Binder) typeName(n *pg.TypeName) (datum.Type, error) {
 	switch {
 	case !ok && b.Routines.RowType(n) != nil:
 		return t, pgerr.Unsupported("the composite type %s in a table, a view or an array", name)
-	case !ok && (pgnames.Type.Has(name) || b.namesUsersArray(n)):
+	case !ok && (pgnames.Type.Has(name) || b.namesUsersArray(n) || b.Routines.namesRelation(n)):
 		return t, pgerr.Unsupported("the type %s", name)
 	case !ok || t.OID() == 0:
 		return t, pgerr.New(pgerr.UndefinedObject, `type "%s" does not exist`, name)

@@ -54,9 +54,6 @@ func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 	if err == nil {
 		err = checkKind(t, pg.ObjectType_OBJECT_TABLE)
 	}
-	if pgerr.Is(err, pgerr.WrongObjectType) { // PostgreSQL has subcommands for every kind of relation
-		err = pgerr.From(err).AsOurLimit()
-	}
 	if err != nil {
 		return c.skipIf(s.MissingOk, pgerr.UndefinedTable, err)
 	}

@@ -176,7 +176,7 @@ func (c *Context) index(name *pg.RangeVar) (*catalog.Table, *catalog.Index, erro
 	case !c.Schema().Has(c.find(name)):
 		return nil, nil, pgerr.New(pgerr.UndefinedObject, "index %q does not exist", name.Relname)
 	case ix == nil:
-		return nil, nil, pgerr.New(pgerr.WrongObjectType, "%q is not an index", name.Relname)
+		return nil, nil, pgerr.WrongKind("%q is not an index", name.Relname)
 	}
 	return t, ix, nil
 }

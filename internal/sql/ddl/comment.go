@@ -64,7 +64,7 @@ func (c *Context) changeRelation(name *pg.RangeVar, change func(*catalog.Table) 
 // checkKind refuses a statement that calls a table a view, or a view a table.
 func checkKind(t *catalog.Table, kind pg.ObjectType) error {
 	if t.Keyword() != kindOf(kind) {
-		return pgerr.New(pgerr.WrongObjectType, "%q is not a %s", t.Name, strings.ToLower(kindOf(kind)))
+		return pgerr.WrongKind("%q is not a %s", t.Name, strings.ToLower(kindOf(kind)))
 	}
 	return nil
 }

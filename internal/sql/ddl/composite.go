@@ -42,9 +42,5 @@ func (c *Context) userType(names []*pg.Node) (*catalog.Table, error) {
 	if t := c.Schema().Object(c.find(bind.RelationName(names))); t != nil && t.Composite {
 		return t, c.User.CheckOwns(c.Schema(), t)
 	}
-	t, err := c.enum(names)
-	if pgerr.Is(err, pgerr.WrongObjectType) { // in PostgreSQL it has a type, which some statements accept
-		err = pgerr.From(err).AsOurLimit()
-	}
-	return t, err
+	return c.enum(names)
 }

@@ -81,8 +81,8 @@ func (c *Context) enum(names []*pg.Node) (*catalog.Table, error) {
 		t := c.Schema().ObjectByID(catalog.TableID(enum.ID))
 		return t, c.User.CheckOwns(c.Schema(), t)
 	}
-	if c.Schema().Object(c.find(name)) != nil {
-		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not an enum", name.Relname)
+	if _, err := NewBinder(c.Env, c.Options, c.Schema()).TypeName(&pg.TypeName{Names: names}); !pgerr.Is(err, pgerr.UndefinedObject) {
+		return nil, pgerr.WrongKind("%s is not an enum", name.Relname)
 	}
 	return nil, pgerr.New(pgerr.UndefinedObject, "type %q does not exist", name.Relname)
 }

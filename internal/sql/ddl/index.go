@@ -164,7 +164,7 @@ func (c *Context) alterIndex(s *pg.AlterTableStmt) error {
 		return c.skipIf(s.MissingOk, pgerr.UndefinedObject, err)
 	}
 	if ix.Primary {
-		return pgerr.New(pgerr.WrongObjectType, "cannot alter index %q because it holds the rows of table %q", ix.Name, t.Name)
+		return pgerr.WrongKind("cannot alter index %q because it holds the rows of table %q", ix.Name, t.Name)
 	}
 	c.Edit.SetIndex(ix.ID, func(ix *catalog.Index) { ix.Invisible = !visible })
 	return nil

@@ -30,7 +30,7 @@ func (b *Builder) written(name *pg.RangeVar, access Access, command string) (sou
 	case relation.System && pgnames.Relation.Has(bind.SystemName(name.Schemaname, name.Relname)):
 		return source{}, nil, bind.At(pgerr.Unsupported("writing to a system catalog"), name.Location)
 	case relation.Table == nil:
-		return source{}, nil, bind.At(pgerr.New(pgerr.WrongObjectType, "%q is not a table", name.Relname), name.Location)
+		return source{}, nil, bind.At(pgerr.WrongKind("%q is not a table", name.Relname), name.Location)
 	case relation.Table.Materialized != nil && name.Relpersistence != filling:
 		return source{}, nil, pgerr.New(pgerr.WrongObjectType, "cannot change materialized view %q", name.Relname)
 	}

@@ -52,10 +52,10 @@ func (o Options) Table(schema *catalog.Schema, name *pg.RangeVar) (*catalog.Tabl
 		return t, nil
 	}
 	if _, index := schema.Index(found); index != nil {
-		return nil, bind.At(pgerr.New(pgerr.WrongObjectType, "%q is an index", name.Relname), name.Location)
+		return nil, bind.At(pgerr.WrongKind("%q is an index", name.Relname), name.Location)
 	}
 	if schema.Has(found) && schema.Enum(found) == nil {
-		return nil, bind.At(pgerr.New(pgerr.WrongObjectType, "%q is not a table", name.Relname), name.Location)
+		return nil, bind.At(pgerr.WrongKind("%q is not a table", name.Relname), name.Location)
 	}
 	return nil, bind.At(bind.MissingRelation(name.Catalogname, name.Schemaname, name.Relname), name.Location)
 }

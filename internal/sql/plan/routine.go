@@ -18,7 +18,8 @@ import (
 // Routines returns how a binder finds a schema's routines.
 func (o Options) Routines(schema *catalog.Schema) bind.Routines {
 	object := func(name *pg.RangeVar) *catalog.Table { return schema.Object(o.Find(schema, name)) }
-	return bind.Routines{Schema: schema, Object: object, Path: o.Path, ImpliedExtensions: o.ImpliedExtensions, Find: func(name *pg.RangeVar) (found []*catalog.Table) {
+	has := func(name *pg.RangeVar) bool { return schema.Has(o.Find(schema, name)) }
+	return bind.Routines{Schema: schema, Object: object, HasRelation: has, Path: o.Path, ImpliedExtensions: o.ImpliedExtensions, Find: func(name *pg.RangeVar) (found []*catalog.Table) {
 		all := schema.Overloads(name.Relname)
 		if len(all) == 0 {
 			return nil

@@ -187,7 +187,7 @@ var (
 )
 
 // amountForm has an integer as C spells it, which may be octal or hexadecimal, or else a real number; and then a unit.
-var amountForm = regexp.MustCompile(`^\s*(?:([+-]?(?:0[xX][[:xdigit:]]+|\d+))|([+-]?[\d.]+(?:[eE][+-]?\d+)?))\s*([[:alpha:]]*)\s*$`)
+var amountForm = regexp.MustCompile(`^\s*(?:([+-]?(?:0[xX][[:xdigit:]]+|\d+))|([+-]?(?:0[xX][[:xdigit:].]+(?:[pP][+-]?\d+)?|[\d.]+(?:[eE][+-]?\d+)?)))\s*([[:alpha:]]*)\s*$`)
 
 // parseAmount reads a number with a unit. It also returns it as SHOW gives it, in the largest unit that divides it.
 func parseAmount(value string, units []unit, least float64) (_ int64, shown string, _ error) {
@@ -195,17 +195,15 @@ func parseAmount(value string, units []unit, least float64) (_ int64, shown stri
 	if m == nil {
 		return 0, "", errInvalid
 	}
-	amount, err := strconv.ParseFloat(m[2], 64)
-	if m[1] != "" {
-		var whole int64
-		whole, err = strconv.ParseInt(m[1], 0, 64)
-		amount = float64(whole)
+	if whole, err := strconv.ParseInt(m[1], 0, 64); err == nil {
+		m[2] = fmt.Sprint(whole)
 	}
+	number, err := datum.ParseText(datum.Float8.Type(), m[2], nil)
 	given := slices.IndexFunc(units, func(u unit) bool { return u.name == m[3] })
 	if err != nil || given < 0 {
 		return 0, "", errInvalid
 	}
-	amount = math.Round(amount * units[given].size)
+	amount := math.Round(number.Float() * units[given].size)
 	switch {
 	case !(amount >= least && amount <= math.MaxInt32):
 		return 0, "", errInvalid
