@@ -76,6 +76,7 @@ type blockState struct {
 	isolation   string
 	readOnly    bool
 	began       time.Time
+	id          base.Timestamp  // see system.Session.TransactionID
 	catalogs    *catalog.Schema // see variables.CatalogSchema
 	firstSchema *catalog.Schema // likewise: that of the snapshot, if the block may keep its catalogs
 	statements  int

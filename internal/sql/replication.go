@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -38,9 +39,11 @@ func (s *Session) Replicate(ctx context.Context, sender *replication.Sender, tex
 	if err != nil {
 		return err
 	}
-	if !s.variables.user.Role(schema).Superuser {
-		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may use replication")
+	user := s.variables.user
+	if err := cmp.Or(user.Role(schema).CheckReplication(), user.CheckConnect(schema, s.settings.Planner.Path.DatabaseName())); err != nil {
+		return err
 	}
+	sender.Superuser = user.Role(schema).Superuser
 	if sender.Database, err = replication.DatabaseOf(schema, s.settings.Planner.Path); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/xdg-go/scram"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
@@ -102,6 +103,12 @@ func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pg
 func (c *changePlanner) addRoleChanges(text string, changes ...catalog.RoleChange) error {
 	trial := c.schema.Edit()
 	for _, roleChange := range changes {
+		if roleChange.Replication != nil && c.cluster.Plane.Version() < wire.V7 {
+			if *roleChange.Replication {
+				return pgerr.Unsupported("REPLICATION before every node has been upgraded").WithHint("Finish the upgrade.")
+			}
+			roleChange.Replication = nil
+		}
 		if err := trial.ChangeRole(roleChange); err != nil && !pgerr.Is(err, c.skipOn) {
 			return err
 		}

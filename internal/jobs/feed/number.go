@@ -22,14 +22,21 @@ type numbered struct {
 // progress is how far a claim's consumer has come.
 type progress struct {
 	mu        sync.Mutex
-	confirmed numbered   // the position, and the number of the last transaction up to it
-	pending   []numbered // the later transactions, or only some if they are many
+	confirmed numbered       // the position, and the number of the last transaction up to it
+	last      base.Timestamp // that transaction is no later than this
+	pending   []numbered     // the later transactions, or only some if they are many
 }
 
 func (p *progress) position() numbered {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.confirmed
+}
+
+func (p *progress) lastConfirmed() base.Timestamp {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last
 }
 
 // restart returns the position from which a new Reader counts.
@@ -62,10 +69,16 @@ func (p *progress) confirm(through base.Timestamp) {
 		return
 	}
 	p.confirmed.at = through
+	before, pending := p.confirmed.number, p.pending
 	switch later := slices.IndexFunc(p.pending, func(t numbered) bool { return t.at > through }); {
 	case later >= 0:
 		p.confirmed.number, p.pending = p.pending[later].number-1, p.pending[later:]
 	case len(p.pending) > 0:
 		p.confirmed.number, p.pending = p.pending[len(p.pending)-1].number, nil
+	}
+	if passed := len(pending) - len(p.pending); passed > 0 && pending[passed-1].number == p.confirmed.number {
+		p.last = pending[passed-1].at
+	} else if p.confirmed.number != before { // it is among the forgotten
+		p.last = through
 	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -34,6 +35,7 @@ type Slot struct {
 	Database  catalog.TableID
 	Confirmed base.Timestamp // the consumer has all commits up to this
 	Count     uint64         `json:",omitzero"` // of its transactions up to there (number.go); since wire.V7
+	LastSent  base.Timestamp `json:",omitzero"` // none of them is later than this, unless it is 0; since wire.V7
 	Temporary bool           `json:",omitzero"` // it ends with its first claim
 	Holder    Holder         `json:",omitzero"`
 }
@@ -183,7 +185,7 @@ func (s *Service) Claim(ctx context.Context, name string, pid uint32) (*Claim, e
 }
 
 func (c *Claim) keep() *Claim {
-	c.progress.confirmed = numbered{c.Confirmed, c.Count}
+	c.progress.confirmed, c.progress.last = numbered{c.Confirmed, c.Count}, cmp.Or(c.LastSent, c.Confirmed)
 	c.stop = async.Spawn(func(ctx context.Context) {
 		for async.Sleep(ctx, claimInterval) && !c.lost.Load() {
 			c.store(ctx, func(slot *Slot) *Slot {
@@ -209,7 +211,7 @@ func (c *Claim) store(ctx context.Context, change func(*Slot) *Slot) {
 		confirmed := c.progress.position()
 		slot.Confirmed = confirmed.at
 		if c.service.Plane.Version() >= wire.V7 {
-			slot.Count = confirmed.number
+			slot.Count, slot.LastSent = confirmed.number, min(c.progress.lastConfirmed(), confirmed.at)
 		}
 		return change(slot), nil
 	})

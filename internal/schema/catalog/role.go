@@ -64,6 +64,15 @@ type Role struct {
 	Defaults map[TableID]ACL `json:",omitempty"` // for the tables that it makes, by the id of a database or a namespace
 
 	SequenceDefaults map[TableID]ACL `json:",omitempty"` // likewise, since wire.V7
+	Replication      bool            `json:",omitzero"`  // since wire.V7
+}
+
+// CheckReplication returns an error unless a role may use replication slots.
+func (r *Role) CheckReplication() error {
+	if r.Superuser || r.Replication {
+		return nil
+	}
+	return pgerr.New(pgerr.InsufficientPrivilege, "must be superuser or replication role to use replication slots")
 }
 
 // builtInRoles exist before anything has been stored for them.
@@ -155,6 +164,8 @@ type RoleChange struct {
 	Join, Leave *RoleRef       `json:",omitempty"`
 	Set         *SettingChange `json:",omitempty"`
 	Default     *DefaultChange `json:",omitempty"`
+
+	Replication *bool `json:",omitempty"` // since wire.V7
 }
 
 // ChangeRole makes a change, or returns why it cannot and leaves the edit as it is.
@@ -202,7 +213,7 @@ func (s *Schema) CheckRolesIn(published *Schema) error {
 			continue
 		}
 		setsAttributes := change.Grant|change.Revoke == 0
-		if was.ID != is.ID || setsAttributes && (was.Superuser != is.Superuser || was.Login != is.Login || was.CreateDB != is.CreateDB || was.Verifier != is.Verifier) ||
+		if was.ID != is.ID || setsAttributes && (was.Superuser != is.Superuser || was.Login != is.Login || was.CreateDB != is.CreateDB || was.Replication != is.Replication || was.Verifier != is.Verifier) ||
 			slices.ContainsFunc(change.Tables, func(id TableID) bool { return was.Grants[id] != is.Grants[id] }) {
 			return ErrConflict(change.Name)
 		}
@@ -246,6 +257,7 @@ func (s *Schema) changedRole(change RoleChange) (*Role, error) {
 	}
 	setIfGiven(&role.Superuser, change.Superuser)
 	setIfGiven(&role.CreateDB, change.CreateDB)
+	setIfGiven(&role.Replication, change.Replication)
 	setIfGiven(&role.Login, change.Login)
 	setIfGiven(&role.Verifier, change.Verifier)
 

@@ -88,6 +88,7 @@ type Source struct {
 type RoutineType struct {
 	Scalar *datum.Type `json:",omitempty"`
 	Row    TableID     `json:",omitzero"` // of a table or a view
+	Rows   TableID     `json:",omitzero"` // an array of a composite type, which only an input can have; since wire.V7
 	Pseudo string      `json:",omitzero"` // a key of PseudoTypes
 }
 
@@ -102,10 +103,15 @@ const (
 // PseudoTypes has their OIDs.
 var PseudoTypes = map[string]uint32{RecordType: 2249, TriggerType: 2279, AnyElement: 2283, AnyArray: 2277}
 
+// FirstRowArrayOID is added to the id of a composite type, for the OID of its arrays.
+const FirstRowArrayOID = 13 << 27
+
 // OID identifies the type.
 func (t RoutineType) OID() uint32 {
 	if t.Scalar != nil {
 		return t.Scalar.OID()
+	} else if t.Rows != 0 {
+		return FirstRowArrayOID + uint32(t.Rows)
 	}
 	return max(uint32(t.Row), PseudoTypes[t.Pseudo])
 }
@@ -115,6 +121,8 @@ func (s *Schema) ValueType(t RoutineType) datum.Type {
 	switch {
 	case t.Scalar != nil:
 		return s.Link(*t.Scalar)
+	case t.Rows != 0:
+		return datum.RowType(uint32(t.Rows)).ArrayOf()
 	case t.Pseudo == AnyElement:
 		return expr.AnyElement
 	case t.Pseudo == AnyArray:
@@ -217,8 +225,8 @@ func (s *Schema) CopiesComputed(t *Table, inserts bool, assigns []int) (routines
 // Uses returns the ids of the objects that a routine's signature needs.
 func (r *Routine) Uses() (ids []TableID) {
 	for _, p := range append([]Param{{Type: r.Result}}, r.Params...) {
-		if p.Type.Row != 0 {
-			ids = append(ids, p.Type.Row)
+		if row := cmp.Or(p.Type.Row, p.Type.Rows); row != 0 {
+			ids = append(ids, row)
 		} else if t := p.Type.Scalar; t != nil && t.Enum != nil {
 			ids = append(ids, TableID(t.Enum.ID))
 		}
@@ -290,6 +298,8 @@ func (s *Schema) TypeName(t RoutineType, name Namer) string {
 	switch {
 	case t.Pseudo != "":
 		return t.Pseudo
+	case t.Rows != 0:
+		id, suffix = t.Rows, "[]"
 	case t.Scalar != nil && t.Scalar.Enum == nil:
 		return t.Scalar.String()
 	case t.Scalar != nil && t.Scalar.Array:

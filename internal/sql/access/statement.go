@@ -45,7 +45,7 @@ func AlterRole(statement *pg.AlterRoleStmt, user User) (catalog.RoleChange, erro
 }
 
 // fixedAttributes are those of PostgreSQL's roles that have one value here.
-var fixedAttributes = map[string]bool{"inherit": true, "createrole": false, "isreplication": false, "bypassrls": false}
+var fixedAttributes = map[string]bool{"inherit": true, "createrole": false, "bypassrls": false}
 
 func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleChange, error) {
 	seen := map[string]bool{}
@@ -62,6 +62,8 @@ func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleCha
 		case "addroleto": // see InRoles
 		case "createdb":
 			change.CreateDB = &on
+		case "isreplication":
+			change.Replication = &on
 		case "canlogin":
 			change.Login = &on
 		case "password":

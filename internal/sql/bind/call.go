@@ -32,7 +32,11 @@ func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 	if expr.AggregateSignatures(name) != nil {
 		return s.aggregate(name, n)
 	}
-	args, err := s.arguments(name, n.Args)
+	nodes, err := s.inOrder(name, n.Args)
+	if err != nil {
+		return nil, err
+	}
+	args, err := s.arguments(name, nodes)
 	if err != nil {
 		return nil, err
 	}

@@ -77,6 +77,8 @@ func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.
 	switch {
 	case t.Kind.IsReg():
 		return b.coerceToReg(e, t, place)
+	case t.IsRowArray():
+		return b.toRowArray(e, t, place)
 	case t.IsVector() && e.Type.Is(datum.Unknown):
 		return b.resolveVector(e, t)
 	case IsShifted(e.Type) && e.Type.Base() == t.Base():

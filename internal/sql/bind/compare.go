@@ -29,6 +29,8 @@ func comparedAs(left, right datum.Type) (l, r datum.Type, ok bool) {
 		return textType, textType, true
 	case left == right, left.IsInteger() && right.IsInteger(), isFloat(left) && isFloat(right):
 		return left, right, !either(datum.Void) && left.Kind != datum.JSON
+	case left.Is(datum.XID) && (right.Is(datum.Int4) || right.Is(datum.Int2)):
+		return left, right, true
 	case left.Array || right.Array:
 		return left, right, false
 	case isFloat(left):
@@ -45,7 +47,7 @@ func comparedAs(left, right datum.Type) (l, r datum.Type, ok bool) {
 func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr, err error) {
 	left, right = b.refresh(left), b.refresh(right)
 	l, r, ok := comparedAs(left.Type, right.Type)
-	if !ok {
+	if !ok || l.Is(datum.XID) && op != expr.Equal && op != expr.NotEqual && op != expr.Distinct {
 		return nil, nil, b.unresolved(op.Symbol(), []datum.Type{left.Type, right.Type}, false)
 	}
 	if err := b.RefuseRecords("a comparison", left, right); err != nil {

@@ -68,6 +68,9 @@ func (b *Binder) object(fields []Column) (_ *expr.Expr, err error) {
 	object := expr.NewCall(expr.Builtins(expr.RowToJSON)[0])
 	for _, field := range fields {
 		value := field.Expr()
+		if value.Type.IsRowArray() {
+			return nil, b.RefuseRecords("JSON", value)
+		}
 		if b.FieldsOf(value) != nil {
 			if value, err = b.objectOf(value); err != nil {
 				return nil, err

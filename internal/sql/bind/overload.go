@@ -168,7 +168,7 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	if len(best) != 1 {
 		return nil, b.unresolved(name, b.sqlTypes(args), len(best) > 1)
 	}
-	if !slices.Contains(takesRecords, name) || slices.ContainsFunc(types, func(t datum.Type) bool { return t.Array && name == "||" }) {
+	if !slices.Contains(takesRecords, name) && !slices.Contains(countsElements, name) || slices.ContainsFunc(types, func(t datum.Type) bool { return t.Array && name == "||" }) {
 		if err := b.RefuseRecords(name, args...); err != nil {
 			return nil, err
 		}

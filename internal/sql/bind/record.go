@@ -28,6 +28,8 @@ func (b *Binder) RefuseRecords(use string, values ...*expr.Expr) error {
 	for _, e := range values {
 		if b.FieldsOf(e) != nil {
 			return pgerr.Unsupported("a whole row in %s", use).WithHint("Name its fields, or cast it to text.")
+		} else if e != nil && e.Type.IsRowArray() {
+			return pgerr.Unsupported("an array of a composite type in %s", use).WithHint("Use unnest, and name the fields.")
 		}
 	}
 	return nil
@@ -56,16 +58,21 @@ func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	return b.noteRecord(b.withCollation(e, fields[position].Collation), b.FieldsOf(fields[position].Merged)), nil
 }
 
-// overRecord returns an expression of the fields of a record, which it computes once. That is NULL if the record is.
-func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []Column) (*expr.Expr, error)) (_ *expr.Expr, err error) {
-	fields := slices.Clone(b.FieldsOf(record))
+// readFields gives each field of a record the value that it has in a row of texts.
+func (b *Binder) readFields(fields []Column) (err error) {
 	for i := 0; i < len(fields) && err == nil; i++ {
 		text := b.noteRecord(expr.NewColumn(i, textType), b.FieldsOf(fields[i].Merged)) // it is no column of the query
 		if text, err = b.coerce(text, fields[i].Type.Base(), expr.Explicit); err == nil {
 			fields[i].Merged, err = b.coerce(text, fields[i].Type, expr.Implicit) // which cuts no string
 		}
 	}
-	if err = cmp.Or(err, b.Meter.Step(len(fields)*bindWork), b.Meter.Reserve(4*len(fields)*nodeBytes)); err != nil {
+	return cmp.Or(err, b.Meter.Step(len(fields)*bindWork), b.Meter.Reserve(4*len(fields)*nodeBytes))
+}
+
+// overRecord returns an expression of the fields of a record, which it computes once. That is NULL if the record is.
+func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []Column) (*expr.Expr, error)) (_ *expr.Expr, err error) {
+	fields := slices.Clone(b.FieldsOf(record))
+	if err := b.readFields(fields); err != nil {
 		return nil, err
 	}
 	value, err := build(fields)

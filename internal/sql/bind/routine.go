@@ -155,7 +155,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		if named := arg.GetNamedArgExpr(); named != nil {
 			arg, others = named.Arg, nil
 		} else if i > 0 && n.Args[i-1].GetNamedArgExpr() != nil {
-			return nil, nil, pgerr.New(pgerr.SyntaxError, "positional argument cannot follow named argument")
+			return nil, nil, errPositionalAfterNamed
 		}
 		if args[i], err = s.recordOr(arg); err != nil {
 			return nil, nil, err
@@ -196,7 +196,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		return nil, nil, pgerr.New(pgerr.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
 	for i, place := range c.places {
-		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row == 0 {
+		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row+c.params[place].Type.Rows == 0 {
 			return nil, nil, err
 		}
 		if to := best[0].Args[i]; b.OnConversion != nil && c.params[place].Type.Scalar != nil && to != args[i].Type.Base() {

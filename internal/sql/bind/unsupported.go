@@ -12,7 +12,7 @@ func unsupportedNode(n *pg.Node) error {
 	case *pg.Node_RowExpr:
 		return pgerr.Unsupported("a row outside a comparison")
 	case *pg.Node_NamedArgExpr:
-		return pgerr.Unsupported("a named argument")
+		return pgerr.Unsupported("a named argument of this function")
 	case *pg.Node_GroupingFunc, *pg.Node_GroupingSet:
 		return pgerr.Unsupported("a grouping set")
 	case *pg.Node_CurrentOfExpr:

@@ -129,6 +129,11 @@ func (s clauseBinder) cast(c *pg.TypeCast) (*expr.Expr, error) {
 		return s.coerce(expr.NewConst(datum.NewText(text), datum.Unknown.Type()), datum.Interval.Type(), expr.Explicit)
 	}
 	t, err := s.TypeName(c.TypeName)
+	if err != nil && s.isTransient() {
+		if rows, ok := s.RowArrayType(c.TypeName); ok {
+			t, err = rows, nil
+		}
+	}
 	if err != nil {
 		if row := s.Routines.RowType(c.TypeName); row != nil && len(c.TypeName.ArrayBounds) == 0 && s.Functions != nil && (s.OnLiteral == nil || s.KeepsRowTypes) {
 			return s.castToRow(c.Arg, row.ID)
@@ -166,6 +171,9 @@ func intervalOfUnit(c *pg.TypeCast) (text string, ok bool) {
 
 // array binds ARRAY[...], which is being cast to t if that is an array type.
 func (s clauseBinder) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error) {
+	if t.IsRowArray() {
+		return s.rowArray(a, t)
+	}
 	elements, err := s.bindAll(a.Elements)
 	switch {
 	case err != nil:
@@ -176,6 +184,9 @@ func (s clauseBinder) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error)
 	case len(elements) == 0:
 		err = pgerr.New(pgerr.IndeterminateDatatype, "cannot determine type of empty array")
 	default:
+		if rows := s.arrayOfRecords(elements); rows != nil {
+			return rows, nil
+		}
 		t, err = s.Unify(elements, "ARRAY")
 		t.Array = true
 		if err == nil {
@@ -189,6 +200,16 @@ func (s clauseBinder) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error)
 }
 
 func (s clauseBinder) subscript(n *pg.A_Indirection) (*expr.Expr, error) {
+	if field := s.fieldOfRelation(n); field != nil {
+		return field, nil
+	}
+	if last := len(n.Indirection) - 1; last > 0 && n.Indirection[last].GetString_() != nil { // as in rows[1].name
+		record, err := s.subscript(&pg.A_Indirection{Arg: n.Arg, Indirection: n.Indirection[:last]})
+		if err != nil {
+			return nil, err
+		}
+		return s.field(record, n.Indirection[last].GetString_().Sval)
+	}
 	array, err := s.bind(n.Arg)
 	if err != nil {
 		return nil, err
@@ -215,7 +236,12 @@ func (s clauseBinder) subscript(n *pg.A_Indirection) (*expr.Expr, error) {
 	index, err := s.bindAs(indices.Uidx, datum.Int4.Type(), "a subscript")
 	e := expr.NewCall(expr.Builtins(expr.Subscript)[0], array, index)
 	e.Type = array.Type.Elem()
-	return e, err
+	if err != nil || !array.Type.IsRowArray() {
+		return e, err
+	}
+	fields, err := s.ElementFields(array.Type)
+	e.Type = textType
+	return s.withFields(e, fields), err
 }
 
 func (s clauseBinder) slice(array *expr.Expr, indices *pg.A_Indices) (_ *expr.Expr, err error) {

@@ -167,6 +167,8 @@ var paramModes = map[pg.FunctionParameterMode]catalog.ParamMode{
 	pg.FunctionParameterMode_FUNC_PARAM_VARIADIC: catalog.Variadic, pg.FunctionParameterMode_FUNC_PARAM_TABLE: catalog.TableColumn,
 }
 
+var errRowArray = pgerr.Unsupported("an array of a composite type, except as an IN parameter without a default,")
+
 func (c *Context) addParam(r *catalog.Routine, n *pg.FunctionParameter) (err error) {
 	p := catalog.Param{Name: n.Name, Mode: cmp.Or(paramModes[n.Mode], catalog.In)}
 	if p.Type, err = c.signatureType(n.ArgType); err != nil {
@@ -184,6 +186,8 @@ func (c *Context) addParam(r *catalog.Routine, n *pg.FunctionParameter) (err err
 		return errDefinition("functions cannot accept set arguments")
 	case p.Type.Pseudo == catalog.TriggerType, p.Type.Pseudo == catalog.RecordType, t.Is(datum.Void):
 		return pgerr.Unsupported("a parameter of type %s", c.Schema().TypeName(p.Type, catalog.BareNamer))
+	case p.Type.Rows != 0 && (p.Mode != catalog.In || n.Defexpr != nil):
+		return errRowArray
 	case slices.ContainsFunc(r.Params, clashes):
 		return errDefinition("parameter name %q used more than once", p.Name)
 	case p.Mode == catalog.Variadic && !t.Array:
@@ -208,7 +212,11 @@ func (c *Context) addParam(r *catalog.Routine, n *pg.FunctionParameter) (err err
 
 // RoutineType resolves the name of a type, which may be that of a table or a view.
 func RoutineType(n *pg.TypeName, env *expr.Env, options plan.Options, schema *catalog.Schema) (catalog.RoutineType, error) {
-	t, err := NewBinder(env, options, schema).TypeName(n)
+	binder := NewBinder(env, options, schema)
+	t, err := binder.TypeName(n)
+	if rows, ok := binder.RowArrayType(n); err != nil && ok {
+		return catalog.RoutineType{Rows: catalog.TableID(rows.RowsOf())}, nil
+	}
 	if row := options.Routines(schema).RowType(n); err != nil && row != nil && len(n.ArrayBounds) == 0 {
 		return catalog.RoutineType{Row: row.ID}, nil
 	}
@@ -257,6 +265,8 @@ func (c *Context) setResult(r *catalog.Routine, returns *pg.TypeName) error {
 		declared, err := c.signatureType(returns)
 		if err != nil {
 			return err
+		} else if declared.Rows != 0 {
+			return errRowArray
 		}
 		if len(outputs) > 0 && declared.OID() != r.Result.OID() {
 			return errDefinition("function result type must be %s because of OUT parameters", c.Schema().TypeName(r.Result, catalog.BareNamer))

@@ -116,7 +116,7 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 		} else if placed {
 			return in.write(row)
 		}
-		return row, in.add(row)
+		return in.withXmax(row, 0), in.add(row)
 	case len(conflict.Set) == 0:
 		return nil, nil
 	case own:
@@ -136,7 +136,14 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	if updated != nil {
 		in.noteProposedDefaults(both[:len(both)-len(row)], both[len(both)-len(row):], updated)
 	}
-	return updated, err
+	return in.withXmax(updated, 1), err
+}
+
+func (in *inserter) withXmax(row []datum.Datum, xmax int64) []datum.Datum {
+	if !in.node.Xmax || row == nil {
+		return row
+	}
+	return append(slices.Clip(row), datum.NewInt(xmax))
 }
 
 // noteProposedDefaults follows an update that may have taken defaults from the proposed row.

@@ -187,7 +187,36 @@ func (b *Builder) unnest(args []*expr.Expr) (Call, error) {
 		return Call{}, err
 	}
 	open := func(env *expr.Env, args []datum.Datum) (Iterator, error) { return rowsOf(env, args[0]) }
-	return Call{Name: "unnest", Args: args, Columns: []Column{{Name: "unnest", Type: args[0].Type.Elem()}}, Open: open}, nil
+	column, err := Column{Name: "unnest", Type: args[0].Type.Elem()}, error(nil)
+	if args[0].Type.IsRowArray() {
+		column.Type = datum.Text.Type()
+		column.Fields, err = b.binder.ElementFields(args[0].Type)
+	}
+	return Call{Name: "unnest", Args: args, Columns: []Column{column}, Open: open}, err
+}
+
+// asFields is the inverse of asRecords. A record that is NULL gives a row of NULLs.
+func (b *Builder) asFields(records Call) (Call, error) {
+	call := records
+	call.Columns = records.Columns[0].Fields
+	readers, err := b.binder.FieldReaders(call.Columns)
+	call.Open = func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		next, err := records.Open(env, args)
+		var record [1]datum.Datum
+		var held int
+		return func(row []datum.Datum) (bool, error) {
+			if ok, err := next(record[:]); !ok || record[0].IsNull() {
+				clear(row)
+				return ok, err
+			}
+			texts, err := expr.ParseRecord(record[0].Text(), len(readers))
+			if err == nil {
+				err = env.EvalRow(row, readers, texts, &held)
+			}
+			return err == nil, err
+		}, err
+	}
+	return call, err
 }
 
 // expandArray is a helper of PostgreSQL's information_schema, which its JDBC driver calls too.
@@ -196,7 +225,7 @@ const expandArray = "information_schema._pg_expandarray"
 // numberedElements yields each element of an array as x, with its position as n.
 func (b *Builder) numberedElements(args []*expr.Expr) (Call, error) {
 	elements, err := b.unnest(args)
-	if err != nil {
+	if err := cmp.Or(err, b.binder.RefuseRecords(expandArray, args...)); err != nil {
 		return Call{}, err
 	}
 	open := func(env *expr.Env, args []datum.Datum) (Iterator, error) {
@@ -382,6 +411,9 @@ func (b *Builder) callsInFrom(n *pg.Node, definitions []*pg.Node, lateral bind.S
 	}
 	for _, args := range lists {
 		call, err := b.setCall(name, args)
+		if err == nil && call.Columns[0].Fields != nil {
+			call, err = b.asFields(call)
+		}
 		if err != nil {
 			return nil, err
 		}

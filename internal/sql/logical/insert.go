@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -60,7 +61,20 @@ func (b *Builder) insert(s *pg.InsertStmt) (Result, error) {
 			}
 		}
 	}
-	return b.returning(insert, s.ReturningList, target.scope)
+	return b.returning(insert, s.ReturningList, b.withXmax(insert, s, target.scope))
+}
+
+// withXmax offers RETURNING the system column by which clients tell whether an upsert has inserted or updated a row.
+func (b *Builder) withXmax(insert *Insert, s *pg.InsertStmt, scope bind.Scope) bind.Scope {
+	const name = "xmax"
+	isXmax := func(ref *pg.ColumnRef) bool { return ref.Fields[len(ref.Fields)-1].GetString_().GetSval() == name }
+	if insert.Conflict == nil || scope.HasColumn(name) || !slices.ContainsFunc(s.ReturningList, func(n *pg.Node) bool { return syntax.Contains(n, isXmax) }) {
+		return scope
+	}
+	relation := scope[0]
+	insert.Xmax = []int{b.binder.NewColumn(relation.Name, name, datum.XID.Type())}
+	relation.Columns = append(slices.Clip(relation.Columns), bind.Column{Name: name, Type: datum.XID.Type(), Slot: insert.Xmax[0], System: true})
+	return bind.Scope{relation}
 }
 
 // CopyIn builds COPY FROM. The result's Columns are those that the client sends.

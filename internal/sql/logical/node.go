@@ -189,6 +189,8 @@ type Insert struct {
 	Target   *Scan        // it has the table and the IDs, and is not run
 	Row      []*expr.Expr // by column of the table
 	Conflict *Conflict
+	// Xmax has the ID of one more column of the result, if that has it: 0 for an inserted row, and 1 for an updated one.
+	Xmax []int
 }
 
 // Conflict is an ON CONFLICT clause.
@@ -303,7 +305,7 @@ func (n *Recursion) parts() ([]Node, []*expr.Expr, []int) {
 
 func (n *Insert) parts() ([]Node, []*expr.Expr, []int) {
 	if c := n.Conflict; c != nil {
-		return []Node{n.Input}, slices.Concat(n.Row, Assigned(c.Set), []*expr.Expr{c.Where}), slices.Concat(n.Target.IDs, c.Excluded)
+		return []Node{n.Input}, slices.Concat(n.Row, Assigned(c.Set), []*expr.Expr{c.Where}), slices.Concat(n.Target.IDs, c.Excluded, n.Xmax)
 	}
 	return []Node{n.Input}, n.Row, n.Target.IDs
 }

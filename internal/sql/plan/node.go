@@ -293,6 +293,7 @@ type Insert struct {
 	Table    *catalog.Table
 	Row      []*expr.Expr // by column of the table
 	Conflict *Conflict
+	Xmax     bool // see logical.Insert
 }
 
 // Conflict is an ON CONFLICT clause. Set and Where read the existing

@@ -174,7 +174,7 @@ func cannotFail(list []*expr.Expr) bool {
 
 func (p *planner) insert(node *logical.Insert) relation {
 	input := p.build(node.Input, need{}.reading(node.Row...))
-	insert := &Insert{Input: input.node, Table: node.Target.Table, Row: p.lowerAll(node.Row, input.slots)}
+	insert := &Insert{Input: input.node, Table: node.Target.Table, Row: p.lowerAll(node.Row, input.slots), Xmax: node.Xmax != nil}
 	if c := node.Conflict; c != nil {
 		slots := layoutOf(slices.Concat(node.Target.IDs, c.Excluded))
 		arbiters, err := p.arbiters(insert.Table, c)
@@ -184,7 +184,7 @@ func (p *planner) insert(node *logical.Insert) relation {
 		p.fail(err)
 		insert.Conflict = &Conflict{arbiters, p.lowerAssignments(c.Set, slots), p.lower(c.Where, slots)}
 	}
-	return newRelation(insert, node.Target.IDs, input.Estimate)
+	return newRelation(insert, slices.Concat(node.Target.IDs, node.Xmax), input.Estimate)
 }
 
 // arbiters returns the unique indexes that an ON CONFLICT clause is about.

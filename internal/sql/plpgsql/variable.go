@@ -236,7 +236,9 @@ func (f *frame) convert(v Value, to Type) (converted Value, err error) {
 		return v, nil
 	case v.isNull():
 		return converted, nil
-	case !v.IsRow && (to.Fields == nil || !v.Scalar.IsString()):
+	case v.Scalar.Is(datum.Record) && v.Scalar.RowsOf() != to.table():
+		return converted, pgerr.Unsupported("an element of an array of a composite type in a variable of another type")
+	case !v.IsRow && !v.Scalar.Is(datum.Record) && (to.Fields == nil || !v.Scalar.IsString()):
 		return converted, pgerr.New(pgerr.DatatypeMismatch, "cannot assign a value of type %s to a row", v.Scalar)
 	case !v.IsRow:
 		v.Row, err = expr.ParseRecord(v.Datum.Text(), len(to.Fields))
@@ -263,6 +265,8 @@ func (f *frame) scalar(v Value, to datum.Type) (datum.Datum, error) {
 		return datum.Null, bind.ErrShifted
 	case v.Scalar.Same(to), v.Scalar.Base() == to:
 		return v.Datum, nil
+	case to.Kind == datum.Record && (!to.Array || v.Datum.Text() != "{}"): // nothing here could read the fields
+		return datum.Null, pgerr.Unsupported("this assignment to an array of a composite type").WithHint("Assign a whole array, with a cast to its type.")
 	}
 	defer f.env.ReleaseTo(f.env.Held())
 	e := expr.NewConst(v.Datum, v.Scalar)

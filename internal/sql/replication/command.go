@@ -11,6 +11,7 @@ import (
 const (
 	identifySystem   = "IDENTIFY_SYSTEM"
 	createSlot       = "CREATE_REPLICATION_SLOT"
+	alterSlot        = "ALTER_REPLICATION_SLOT"
 	dropSlot         = "DROP_REPLICATION_SLOT"
 	startReplication = "START_REPLICATION"
 )
@@ -35,7 +36,7 @@ var errPhysical = pgerr.Unsupported("physical replication")
 func Parse(text string) (*Command, error) {
 	c := &Command{name: strings.ToUpper(token.FindString(text[:min(len(text), maxCommandBytes)])), options: map[string]string{}}
 	switch c.name {
-	case identifySystem, createSlot, dropSlot, startReplication:
+	case identifySystem, createSlot, alterSlot, dropSlot, startReplication:
 	case "BASE_BACKUP", "TIMELINE_HISTORY", "READ_REPLICATION_SLOT":
 		return nil, errPhysical
 	default:
@@ -58,6 +59,9 @@ func Parse(text string) (*Command, error) {
 				c.options["snapshot"] = action
 			}
 		}
+		p.options(c.options)
+	case alterSlot:
+		c.slot = p.value()
 		p.options(c.options)
 	case dropSlot:
 		c.slot, c.wait = p.value(), p.accept("wait")

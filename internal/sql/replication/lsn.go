@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -14,6 +15,10 @@ type LSN uint64
 
 // After returns the position of a consumer that has all commits up to a time.
 func After(through base.Timestamp) LSN { return LSN(through) + 1 }
+
+// Restart returns a slot's restart_lsn. A consumer whose own position is above that has missed nothing, even if its
+// driver has meanwhile confirmed a stretch without transactions. Debezium checks just that.
+func Restart(slot feed.Slot) LSN { return LSN(cmp.Or(slot.LastSent, slot.Confirmed)) }
 
 // through is the inverse of After.
 func (l LSN) through() base.Timestamp { return base.Timestamp(min(max(l, 1), 1<<63) - 1) }

@@ -10,6 +10,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 
 	"ledgerline/internal/base/pgerr"
@@ -40,11 +41,12 @@ type Stream interface {
 
 // A Sender runs the commands of one connection. It must be closed.
 type Sender struct {
-	Feed     *feed.Service
-	Clock    *clock.Clock
-	Conn     Conn
-	PID      uint32
-	Database *catalog.Table // of the next command
+	Feed      *feed.Service
+	Clock     *clock.Clock
+	Conn      Conn
+	PID       uint32
+	Database  *catalog.Table // of the next command
+	Superuser bool           // likewise
 	// UseSnapshot is SET TRANSACTION SNAPSHOT in the connection's session.
 	UseSnapshot func(ctx context.Context, snapshot string) error
 
@@ -67,6 +69,8 @@ func (s *Sender) Run(ctx context.Context, c *Command) (tag string, err error) {
 		err = s.createSlot(ctx, c)
 	case c.name == startReplication:
 		err = s.start(ctx, c)
+	case c.name == alterSlot:
+		err = s.alterSlot(ctx, c)
 	case own != nil:
 		delete(s.temporary, c.slot)
 		own.Release()
@@ -126,8 +130,25 @@ func CheckPlugin(name string) error {
 	return nil
 }
 
+// failover is the option that asks for a slot to outlast its server. Every slot does.
+const failover = "failover"
+
+func (s *Sender) alterSlot(ctx context.Context, c *Command) error {
+	for name := range c.options {
+		if name != failover {
+			return pgerr.Unsupported("the option %s of a replication slot", name)
+		}
+	}
+	slots, err := s.Feed.Slots(ctx)
+	if err == nil && !slices.ContainsFunc(slots, func(slot feed.Slot) bool { return slot.Name == c.slot }) {
+		return pgerr.New(pgerr.UndefinedObject, "replication slot %q does not exist", c.slot)
+	}
+	return err
+}
+
 func (s *Sender) createSlot(ctx context.Context, c *Command) error {
 	action := cmp.Or(c.options["snapshot"], "export")
+	delete(c.options, failover)
 	for name, value := range c.options {
 		if name != "snapshot" || action != "export" && action != "nothing" && action != "use" {
 			return pgerr.Unsupported("the option %s %q of a replication slot", name, value)

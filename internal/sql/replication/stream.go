@@ -57,6 +57,9 @@ func (s *Sender) start(ctx context.Context, c *Command) error {
 	if err != nil {
 		return err
 	}
+	if len(publications) == 0 && !s.Superuser {
+		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may use the option %s", allDatabases)
+	}
 	claim := s.temporary[c.slot]
 	if claim == nil {
 		if claim, err = s.Feed.Claim(ctx, c.slot, s.PID); err != nil {

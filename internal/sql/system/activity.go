@@ -106,7 +106,13 @@ func (c Cluster) blockers(env *expr.Env) (map[activity.PID][]activity.PID, error
 	return blockers, nil
 }
 
-// activityView shows a user that is no superuser only its own sessions.
+// Sessions implements pgcatalog.Storage. A user that is no superuser gets only its own.
+func (c Cluster) Sessions(env *expr.Env) ([]activity.Session, error) {
+	sessions, err := c.Activity.List(env.Context)
+	slices.SortFunc(sessions, func(a, b activity.Session) int { return cmp.Compare(a.PID, b.PID) })
+	return slices.DeleteFunc(sessions, func(s activity.Session) bool { return !isSuperuser(env) && s.User != sessionOf(env).User().Name }), err
+}
+
 func (c Cluster) activityView() *plan.Source {
 	return &plan.Source{
 		Name: "pg_stat_activity",
@@ -114,16 +120,13 @@ func (c Cluster) activityView() *plan.Source {
 			client_addr text, client_hostname text, client_port int, backend_start timestamptz, xact_start timestamptz, query_start timestamptz,
 			state_change timestamptz, wait_event_type text, wait_event text, state text, query text, backend_type text, node int`),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
-			sessions, err := c.Activity.List(env.Context)
+			sessions, err := c.Sessions(env)
 			if err != nil {
 				return nil, err
 			}
 			blockers, err := c.blockers(env)
-			slices.SortFunc(sessions, func(a, b activity.Session) int { return cmp.Compare(a.PID, b.PID) })
 			for _, s := range sessions {
-				if isSuperuser(env) || s.User == sessionOf(env).User().Name {
-					rows = append(rows, activityRow(env, s, blockers[s.PID] != nil))
-				}
+				rows = append(rows, activityRow(env, s, blockers[s.PID] != nil))
 			}
 			return rows, err
 		},

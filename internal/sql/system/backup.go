@@ -389,7 +389,8 @@ var negated = map[bool]string{false: "NO"}
 
 func (d *definitions) addRoles(schema *catalog.Schema) {
 	for _, role := range usersOf(schema) { // without certificates, the session that restores becomes the role of its name at once
-		d.add("role", nameOfRole(role), "CREATE ROLE %s %sSUPERUSER%s", expr.QuoteIdentifier(role.Name), negated[role.Superuser], map[bool]string{true: " CREATEDB"}[role.CreateDB])
+		d.add("role", nameOfRole(role), "CREATE ROLE %s %sSUPERUSER%s%s", expr.QuoteIdentifier(role.Name), negated[role.Superuser],
+			map[bool]string{true: " REPLICATION"}[role.Replication], map[bool]string{true: " CREATEDB"}[role.CreateDB])
 	}
 }
 

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"ledgerline/internal/base"
@@ -17,11 +18,15 @@ import (
 // ChangeFeed implements pgcatalog.Storage.
 func (c Cluster) ChangeFeed() *feed.Service { return c.Feed }
 
+func checkReplication(env *expr.Env) error {
+	return sessionOf(env).User().Role(schemaOf(env)).CheckReplication()
+}
+
 func (c Cluster) createSlot() *plan.Source {
 	return &plan.Source{
 		Name: "pg_create_logical_replication_slot", Args: []datum.Type{datum.Text.Type(), datum.Text.Type()}, Columns: columns("slot_name name, lsn text"),
 		Rows: func(env *expr.Env, args row) ([]row, error) {
-			if err := replication.CheckPlugin(args[1].Text()); err != nil {
+			if err := cmp.Or(checkReplication(env), replication.CheckPlugin(args[1].Text())); err != nil {
 				return nil, err
 			}
 			database, err := replication.DatabaseOf(schemaOf(env), sessionOf(env).Path())
@@ -41,6 +46,9 @@ func (c Cluster) createSlot() *plan.Source {
 func (c Cluster) feedFunctions() []*expr.Func {
 	return []*expr.Func{
 		volatileFunction("pg_drop_replication_slot", datum.Void, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			if err := checkReplication(env); err != nil {
+				return datum.Null, err
+			}
 			return text(""), c.Feed.DropSlot(env.Context, args.At(0).Text(), false)
 		}, datum.Text),
 		// These are for incremental backups.

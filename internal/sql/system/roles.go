@@ -18,6 +18,8 @@ var openToAll = []string{
 	"version", "current_user", "current_role", "session_user", "user", "current_database", "current_catalog", "current_schema",
 	"pg_is_in_recovery", "pg_export_snapshot", "current_setting", "set_config", "pg_sleep", "nextval", "setval", "currval", "lastval",
 	"pg_notify", "pg_listening_channels", "pg_stat_activity", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend",
+	"pg_current_xact_id", "txid_current", "pg_current_wal_lsn", "pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn", "pg_last_xact_replay_timestamp",
+	"pg_create_logical_replication_slot", "pg_drop_replication_slot", // these check for REPLICATION
 	"set_limit", "show_limit", "get_current_ts_config",
 	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of", "ledgerline.timestamp_at",
 }

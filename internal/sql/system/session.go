@@ -33,6 +33,7 @@ func volatileFunction(name string, result datum.Kind, eval func(*expr.Env, expr.
 func sessionFunctions() []*expr.Func {
 	user := func(s Session) datum.Datum { return text(s.User().Name) }
 	database := func(s Session) datum.Datum { return text(s.Path().DatabaseName()) }
+	onlyInRecovery := func(Session) datum.Datum { return datum.Null }
 	set := volatileFunction("set_config", datum.Text, setConfig, datum.Text, datum.Text, datum.Bool)
 	send := volatileFunction("pg_notify", datum.Void, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		return text(""), sessionOf(env).Notify(env.Context, args.At(0).Text(), args.At(1).Text())
@@ -53,6 +54,9 @@ func sessionFunctions() []*expr.Func {
 			return datum.Null
 		}),
 		stableFunction("pg_is_in_recovery", datum.Bool, func(Session) datum.Datum { return datum.NewBool(false) }),
+		stableFunction("pg_last_wal_receive_lsn", datum.Text, onlyInRecovery),
+		stableFunction("pg_last_wal_replay_lsn", datum.Text, onlyInRecovery),
+		stableFunction("pg_last_xact_replay_timestamp", datum.TimestampTZ, onlyInRecovery),
 		stableFunction("ledgerline.snapshot", datum.Int8, func(s Session) datum.Datum { return integer(s.Statement().Snapshot()) }),
 		stableFunction("ledgerline.last_commit", datum.Int8, func(s Session) datum.Datum { return orNull(s.LastCommit(), integer) }),
 		stableFunction("pg_export_snapshot", datum.Text, func(s Session) datum.Datum {

@@ -62,6 +62,7 @@ type Session interface {
 	PID() activity.PID
 	Waits() *Waits
 	Drawn() *Drawn
+	TransactionID() *base.Timestamp // 0 until the transaction has asked for one
 	// LockCounter waits for a block that has altered a sequence, and returns that or its heir.
 	LockCounter(ctx context.Context, sequence *catalog.Sequence) (*catalog.Sequence, error)
 	CheckWritable(command string) error
@@ -96,7 +97,7 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 	system.Sets[between.Name] = between
 	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors, pgPreparedStatements,
 		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
-	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
+	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.transactionIDFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		noteEffects(f)
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}

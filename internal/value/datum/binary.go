@@ -45,6 +45,9 @@ func parseBinaryScalar(k Kind, data []byte) (Datum, error) {
 		return NewBool(data[0] != 0), nil
 	case OID:
 		return NewInt(int64(bigEndian(data))), nil
+	case XID, XID8:
+		n, err := parseXID(k, strconv.FormatUint(bigEndian(data), 10))
+		return NewInt(n), err
 	case RegClass, RegType, RegProc, RegProcedure, RegNamespace, RegRole:
 		return NewReg(uint32(bigEndian(data)), ""), nil
 	case Float4:

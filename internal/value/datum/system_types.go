@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"ledgerline/internal/base/pgerr"
 )
 
 // This file has the types that only the system catalogs use.
@@ -19,13 +21,26 @@ const (
 	RegProcedure
 	RegNamespace
 	RegRole
+
+	// These identify transactions, and are used only since wire.V7.
+	XID
+	XID8
 )
 
 // IsReg reports whether k is one of the aliases of oid.
 func (k Kind) IsReg() bool { return RegClass <= k && k <= RegRole }
 
 // IsSystem reports whether t is one of the types of this file, which no table may store.
-func (t Type) IsSystem() bool { return t.Kind == InternalChar || t.Kind.IsReg() || t.ZeroBased() }
+func (t Type) IsSystem() bool { return t.Kind >= Record || t.ZeroBased() }
+
+// parseXID takes only decimal digits. PostgreSQL 15 reads any text, by the rules of C's strtoul.
+func parseXID(k Kind, text string) (int64, error) {
+	n, err := strconv.ParseUint(text, 10, min(8*int(kinds[k].size), 63))
+	if err != nil || len(text) > 1 && text[0] == '0' {
+		return 0, pgerr.Unsupported("%.40q as a value of type %s", text, k)
+	}
+	return int64(n), nil
+}
 
 const oidBytes = 4
 

@@ -63,6 +63,8 @@ func parseScalar(k Kind, text string, zone *time.Location, now time.Time) (Datum
 		return parseBool(text)
 	case Int2, Int4, Int8, OID:
 		return integer(parseInt(k, text))
+	case XID, XID8:
+		return integer(parseXID(k, text))
 	case Float4, Float8:
 		return parseFloat(k, text)
 	case Numeric:
@@ -244,7 +246,7 @@ func AppendText(dst []byte, t Type, d Datum, zone *time.Location) []byte {
 	switch t.Kind {
 	case Bool:
 		return append(dst, "ft"[d.n&1])
-	case Int2, Int4, Int8, OID:
+	case Int2, Int4, Int8, OID, XID, XID8:
 		return strconv.AppendInt(dst, d.n, 10)
 	case Float4:
 		return appendFloat(dst, d.Float(), 32, 1e6)
@@ -332,7 +334,7 @@ func MaxTextBytes(t Type, d Datum) int {
 		size := len("{}")
 		for d.n > 0 {
 			element := MaxTextBytes(t.Elem(), d.takeElement())
-			if t.Elem().IsString() || t.Elem().IsBits() || t.Kind == JSON || t.Kind == JSONB || t.Kind == Enum || t.Kind == TSVector || t.Kind == TSQuery {
+			if t.Elem().IsString() || t.Elem().IsBits() || t.Kind == Record || t.Kind == JSON || t.Kind == JSONB || t.Kind == Enum || t.Kind == TSVector || t.Kind == TSQuery {
 				element *= 2 // each byte may need an escape
 			}
 			size += element + len(`"NULL",`)

@@ -98,6 +98,10 @@ var kinds = [...]struct {
 	RegProcedure: {"regprocedure", "regprocedure", 2202, 2207, 4},
 	RegNamespace: {"regnamespace", "regnamespace", 4089, 4090, 4},
 	RegRole:      {"regrole", "regrole", 4096, 4097, 4},
+	XID:          {"xid", "xid", 28, 1011, 4},
+	XID8:         {"xid8", "xid8", 5069, 271, 8},
+
+	Record: {oid: 25, arrayOID: 1009, size: -1}, // a client is told that it is text
 }
 
 // KindNamed finds a kind by its name in pg_type, such as "int4".
@@ -149,7 +153,7 @@ type Type struct {
 // TypeOfOID finds a type by PostgreSQL's number for it. Zero means Unknown.
 func TypeOfOID(oid uint32) (Type, bool) {
 	for k := range kinds {
-		if oid == kinds[k].oid || oid == kinds[k].arrayOID {
+		if oid == kinds[k].oid || oid == kinds[k].arrayOID { // Text comes before Record
 			return Type{Kind: Kind(k), Array: oid != 0 && oid == kinds[k].arrayOID}, true
 		}
 	}
@@ -196,10 +200,16 @@ func (t Type) Elem() Type {
 }
 
 // ArrayOf returns the type of arrays of t, without its modifier.
-func (t Type) ArrayOf() Type { return Type{Kind: t.Kind, Array: true, Enum: t.Enum} }
+func (t Type) ArrayOf() Type {
+	t.Array = true
+	return t.Base()
+}
 
 // Since returns the cluster version from which values of t may be stored or sent to another node.
 func (t Type) Since() wire.Version {
+	if t.Kind == XID || t.Kind == XID8 {
+		return wire.V7
+	}
 	if TSVector <= t.Kind && t.Kind <= VarBit {
 		return wire.V6
 	}

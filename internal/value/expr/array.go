@@ -75,6 +75,24 @@ func mapArray(env *Env, array datum.Datum, f func(position int64, element datum.
 	return mapped.result(), nil
 }
 
+// MapElements returns the array of an expression's values. That reads each element as its first column.
+func MapElements(env *Env, array datum.Datum, each *Expr) (datum.Datum, error) {
+	var mapped arrayBuilder
+	for element := range array.Elements() {
+		mark := env.held
+		value, err := each.Eval(env, []datum.Datum{element})
+		temporary := env.held - mark
+		if err == nil {
+			err = mapped.add(env, value)
+		}
+		if err != nil {
+			return datum.Null, err
+		}
+		env.Release(temporary)
+	}
+	return mapped.result(), nil
+}
+
 func sliceArray(env *Env, array datum.Datum, first, last int64) (datum.Datum, error) {
 	return mapArray(env, array, func(position int64, element datum.Datum) (datum.Datum, bool) {
 		return element, first <= position && position <= last

@@ -66,6 +66,9 @@ func (e *Expr) NeedsSession() bool {
 		return true
 	}
 	return e.Contains(func(part *Expr) bool {
+		if part.Type.IsRowArray() {
+			return true
+		}
 		if part.Op == Cast && part.Args[0].Type.IsString() && datum.IsRelative(part.Type, "now") {
 			return len(part.Columns()) > 0
 		}
@@ -124,7 +127,7 @@ func Library() (all []*Func) {
 var builtins = index(arithmeticFunctions(), mathFunctions, stringFunctions, bytesFunctions,
 	patternFunctions, timeOperators, timeFunctions, genericFunctions,
 	arrayFunctions, regexpFunctions, collationFunctions, trigramFunctions, textSearchFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions, routineFunctions,
-	hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
+	makeFunctions, hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
 
 type evalFunc = func(*Env, Args) (datum.Datum, error)
 
@@ -136,7 +139,7 @@ type evalFunc = func(*Env, Args) (datum.Datum, error)
 //
 // It has one or more names; the arguments, optional after a question mark; the
 // result; and the properties of a function that is not immutable, strict and exact.
-// The properties regexp, rounded and words mark those that have a Former: see corrections. v6 marks those that came with wire.V6.
+// The properties regexp, rounded and words mark those that have a Former: see corrections. v6 and v7 mark those that came with wire.V6 and V7.
 //
 // Two more properties tell the Meter what a call costs. copies=N is how many
 // times the size of its arguments it allocates: by default 2 if its result has
@@ -166,6 +169,8 @@ func index(tables ...[]builtin) library {
 		}
 		if strings.Contains(properties, "v6") {
 			f.Since = wire.V6
+		} else if strings.Contains(properties, "v7") {
+			f.Since = wire.V7
 		}
 		f.approximate = strings.Contains(properties, "approximate")
 		f.copies, f.work = declaredCost(f.Result, properties)

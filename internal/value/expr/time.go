@@ -140,8 +140,6 @@ var timeFunctions = []builtin{
 	{"isfinite(timestamp) bool", total1(datetime.Finite)},
 	{"isfinite(timestamptz) bool", total1(datetime.Finite)},
 	{"isfinite(interval) bool", total0(func() bool { return true })},
-	{"make_date(int4, int4, int4) date", partial3(makeDate)},
-	{"make_timestamp(int4, int4, int4, int4, int4, float8) timestamp", makeTimestamp},
 	{"to_timestamp(float8) timestamptz", partial1(fromUnixSeconds)},
 	{"to_char(timestamp, text) text stable copies=9", func(env *Env, a Args) (datum.Datum, error) { return toChar(env, &a, datetime.NoZone) }},
 	{"to_char(timestamptz, text) text stable copies=9", func(env *Env, a Args) (datum.Datum, error) { return toChar(env, &a, cmp.Or(env.Zone, time.UTC)) }},
@@ -274,19 +272,6 @@ func makeDate(year, month, day int64) (int64, error) {
 		return 0, pgerr.New(pgerr.DatetimeFieldOverflow, "date field value out of range: %d-%02d-%02d", year, month, day)
 	}
 	return datetime.CheckDate(date)
-}
-
-func makeTimestamp(_ *Env, a Args) (datum.Datum, error) {
-	date, err := makeDate(a.At(0).Int(), a.At(1).Int(), a.At(2).Int())
-	if err != nil {
-		return datum.Null, err
-	}
-	hour, minute, second := a.At(3).Int(), a.At(4).Int(), a.At(5).Float()
-	timeOfDay := hour*datetime.Hour + minute*datetime.Minute + int64(math.RoundToEven(second*1e6))
-	if hour < 0 || minute < 0 || minute > 59 || !(0 <= second && second <= 60) || timeOfDay > datetime.Day {
-		return datum.Null, pgerr.New(pgerr.DatetimeFieldOverflow, "time field value out of range: %d:%02d:%02g", hour, minute, second)
-	}
-	return result(datetime.Join(date, timeOfDay))
 }
 
 func fromUnixSeconds(seconds float64) (int64, error) {

@@ -30,6 +30,7 @@ import (
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
+	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
@@ -56,6 +57,8 @@ type Storage interface {
 	// TableStatistics returns those of each of some tables.
 	TableStatistics(env *expr.Env, tables []*catalog.Table) ([]TableStatistics, error)
 	ChangeFeed() *feed.Service
+	// Sessions returns those that the user may know of.
+	Sessions(env *expr.Env) ([]activity.Session, error)
 }
 
 // TableStatistics are what pg_stat_all_tables shows of a table.
@@ -122,6 +125,7 @@ var liveFillers = map[string]func(*Catalog, *writer) error{
 	"pg_publication_rel":    (*Catalog).fillPublicationMembers,
 	"pg_publication_tables": (*Catalog).fillPublicationTables,
 	"pg_replication_slots":  (*Catalog).fillSlots,
+	"pg_stat_replication":   (*Catalog).fillConsumers,
 	"pg_settings":           (*Catalog).fillSettings,
 	"pg_stat_all_tables":    (*Catalog).fillTableStatistics,
 	"pg_stat_all_indexes":   (*Catalog).fillIndexStatistics,

@@ -28,23 +28,23 @@ func (s *snapshot) fillCollations(w *writer) {
 
 // fillRoles has only the names of other users, and only of those who own what the user can see. pg_dump needs those.
 func (s *snapshot) fillRoles(w *writer) {
-	add := w.columns("oid rolname rolsuper rolcanlogin rolcreatedb rolpassword rolconfig")
+	add := w.columns("oid rolname rolsuper rolcanlogin rolcreatedb rolreplication rolpassword rolconfig")
 	for _, role := range s.schema.Roles() {
 		if slices.Contains(s.roles, role) {
-			add(roleOID(role), role.Name, role.Superuser, role.Login, role.CreateDB, "********", configOf(role, 0))
+			add(roleOID(role), role.Name, role.Superuser, role.Login, role.CreateDB, role.Replication, "********", configOf(role, 0))
 		} else if role.Name == catalog.Administrator || s.owners[role.ID] == role {
-			add(roleOID(role), role.Name, nil, nil, nil, "********", nil)
+			add(roleOID(role), role.Name, nil, nil, nil, nil, "********", nil)
 		}
 	}
-	add(databaseOwnerOID, s.roleName(databaseOwnerOID), false, false, false, "********", nil)
+	add(databaseOwnerOID, s.roleName(databaseOwnerOID), false, false, false, false, "********", nil)
 }
 
 // fillAuthID shows the verifiers of passwords, which a backup needs.
 func (s *snapshot) fillAuthID(w *writer) {
-	add := w.columns("oid rolname rolsuper rolcanlogin rolcreatedb rolpassword")
+	add := w.columns("oid rolname rolsuper rolcanlogin rolcreatedb rolreplication rolpassword")
 	for _, role := range s.roles {
 		if s.user.Role(s.schema).Superuser {
-			add(roleOID(role), role.Name, role.Superuser, role.Login, role.CreateDB, orNull(role.Verifier))
+			add(roleOID(role), role.Name, role.Superuser, role.Login, role.CreateDB, role.Replication, orNull(role.Verifier))
 		}
 	}
 }

@@ -1,12 +1,16 @@
 package pgcatalog
 
 import (
+	"net/netip"
 	"slices"
+	"time"
 
 	"ledgerline/internal/jobs/feed"
+	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/replication"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -89,7 +93,42 @@ func (c *Catalog) fillSlots(w *writer) error {
 	for _, slot := range slots {
 		active, position := slot.Holder.Until > now.Earliest, replication.After(slot.Confirmed).String()
 		add(slot.Name, replication.Plugin, "logical", uint32(slot.Database), c.snapshot(w.env).local.ScopeName(slot.Database), slot.Temporary, active, choose[any](active, slot.Holder.PID, nil),
-			position, position, choose(slot.Confirmed < service.Txns.SafePoint(), "lost", "reserved"), false)
+			replication.Restart(slot).String(), position, choose(slot.Confirmed < service.Txns.SafePoint(), "lost", "reserved"), false)
+	}
+	return err
+}
+
+// fillConsumers has a row for each slot in use. Only the position that its consumer has confirmed is known to other
+// nodes, so that stands for all three, and its age for their lags.
+func (c *Catalog) fillConsumers(w *writer) error {
+	add := w.columns(`pid usesysid usename application_name client_addr client_port backend_start state
+		write_lsn flush_lsn replay_lsn write_lag flush_lag replay_lag sync_priority sync_state`)
+	service := c.storage.ChangeFeed()
+	slots, err := service.Slots(w.env.Context)
+	if err != nil || len(slots) == 0 {
+		return err
+	}
+	sessions, err := c.storage.Sessions(w.env)
+	if err != nil {
+		return err
+	}
+	now, err := service.Clock.Now()
+	for _, slot := range slots {
+		at := slices.IndexFunc(sessions, func(s activity.Session) bool { return uint32(s.PID) == slot.Holder.PID })
+		if at < 0 || slot.Holder.Until <= now.Earliest {
+			continue
+		}
+		s, position := sessions[at], replication.After(slot.Confirmed).String()
+		var user, address, port any
+		if role := c.snapshot(w.env).schema.Role(s.User); role != nil {
+			user = roleOID(role)
+		}
+		if client, err := netip.ParseAddrPort(s.Client); err == nil {
+			address, port = datum.NewNetwork(netip.PrefixFrom(client.Addr(), client.Addr().BitLen())), int(client.Port())
+		}
+		lag := datum.NewInterval(datetime.Interval{Micros: time.Duration(max(now.Latest-slot.Confirmed, 0)).Microseconds()})
+		add(int(s.PID), user, s.User, s.Application, address, port, datum.NewTimestamp(time.UnixMicro(s.Started)), "streaming",
+			position, position, position, lag, lag, lag, 0, "async")
 	}
 	return err
 }

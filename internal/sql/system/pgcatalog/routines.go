@@ -339,6 +339,9 @@ func (s *snapshot) routineTypeName(oid uint32) string {
 			return name
 		}
 	}
+	if r := s.byOID[oid-catalog.FirstRowArrayOID]; r != nil && r.kind == compositeKind {
+		return s.nameOf(r) + "[]"
+	}
 	if r := s.byOID[oid]; r != nil && r.table != nil { // a table's OID serves for the type of its rows
 		return s.nameOf(r)
 	}
