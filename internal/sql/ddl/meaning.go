@@ -18,6 +18,15 @@ import (
 // are bound anew for each use, so they take fields by name, fill rows by position, and spell labels and sequences.
 // At the end of a statement, each text that can reach a changed object is bound under the old schema and under the
 // new. If the binder's lists of what it has resolved differ (bind.Meaning), the statement is refused.
+//
+//	While the text has                          DDL cannot
+//	a field of a parameter's or function's row  rename or drop that column, or change its type other than to widen it
+//	all the fields of such a row, by a *        do that to any column, or add a column
+//	ROW(...) or a literal for a table's row     add, drop or convert a column
+//	a subquery's row for a table's row          drop or convert a column that it fills
+//	a literal or NULL for a row                 add an overload that would take it
+//	an enum's label                             rename the label
+//	the name of a type, sequence or regclass    rename that object, unless the text is a view's, which follows
 
 // checkMeanings comes last in a statement. movesNames says that the statement may have dropped or renamed something.
 func (c *Context) checkMeanings(movesNames bool) error {
