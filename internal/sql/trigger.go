@@ -172,6 +172,11 @@ func (f *firing) endStatement() (err error) {
 
 func (f *firing) BeforeRow(c table.Change) (bool, error) {
 	return f.each(c, true, true, func(trigger *catalog.Trigger) (proceed bool, _ error) {
+		for slot := range c.New {
+			if c.Table.Columns[slot].Generated != nil && trigger.BuiltIn == nil { // as in PostgreSQL, where those in C see the old value
+				c.New[slot] = datum.Null
+			}
+		}
 		err := f.fire(trigger, c, func(row []datum.Datum) {
 			proceed = row != nil
 			for slot := 0; slot < len(c.New) && proceed; slot++ {

@@ -227,6 +227,9 @@ func (fk *foreignKey) changeFor(r *removal) Change {
 	case r.next == nil && len(fk.Cleared) > 0:
 		change.Assigned = fk.Cleared
 	}
+	if change.Event == catalog.OnUpdate {
+		change.Assigned = change.Table.WithGenerated(change.Assigned)
+	}
 	return change
 }
 
@@ -238,6 +241,9 @@ func (c *Change) firesTriggers() bool {
 // It reports false if it has left the row alone. No column after the first n has been assigned.
 func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 	fires := s.Fires(c.Table)
+	if len(c.Assigned) > 0 {
+		c.Assigned = c.Table.WithGenerated(c.Assigned)
+	}
 	if fires {
 		if written, err := s.HasWritten(c.Table, row); written {
 			return false, err
@@ -252,7 +258,7 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 	}
 	if c.New == nil {
 		done, err = s.Delete(c.Table, row)
-	} else if err = s.checkReplacement(c, row); err == nil {
+	} else if err = s.completeReplacement(c, row); err == nil {
 		done, err = s.Update(c.Table, row, c.New, n)
 	}
 	if c.movesAtOnce && err == nil {
@@ -264,7 +270,11 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 	return done, err
 }
 
-func (s *Statement) checkReplacement(c Change, row Ref) error {
+// completeReplacement computes the new row's generated columns, and checks it.
+func (s *Statement) completeReplacement(c Change, row Ref) error {
+	if err := c.Table.Generate(s.env(), c.New, c.Old); err != nil {
+		return err
+	}
 	if row.entry.Time == writeset.Uncommitted { // it may be older than a check
 		return c.Table.CheckRow(s.env(), s.schema.Revision(), c.New, c.Old)
 	}
@@ -277,6 +287,9 @@ func (s *Statement) Propose(env *expr.Env, table *catalog.Table, row []datum.Dat
 		if proceed, err := s.Triggers().BeforeRow(Change{Table: table, Event: catalog.OnInsert, New: row}); !proceed || err != nil {
 			return false, err
 		}
+	}
+	if err := table.Generate(env, row, nil); err != nil {
+		return false, err
 	}
 	return true, table.CheckRow(env, s.schema.Revision(), row, nil)
 }

@@ -242,7 +242,11 @@ func (a *Alteration) Result(t *Table, snapshot base.Timestamp) *Table {
 	if followable {
 		result.Rewritten = &Rewrite{From: t.Primary().ID, Snapshot: snapshot, Conversions: a.Conversions}
 		for _, c := range a.Conversions {
-			result.Rewritten.Missing = append(result.Rewritten.Missing, t.Columns[c.Slot].Missing)
+			was := a.Target // which alone has a new generated column
+			if c.Slot < len(t.Columns) {
+				was = t
+			}
+			result.Rewritten.Missing = append(result.Rewritten.Missing, was.Columns[c.Slot].Missing)
 		}
 	}
 	return result

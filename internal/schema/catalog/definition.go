@@ -16,7 +16,7 @@ func (t *Table) Definition(s *Schema) string {
 	for _, column := range t.Columns {
 		if !column.Hidden {
 			column.Default = s.WithNames(column.Default, s.Spelled)
-			parts = append(parts, column.definition())
+			parts = append(parts, column.definition(t))
 		}
 	}
 	for _, ix := range t.Indexes {
@@ -32,7 +32,7 @@ func (t *Table) Definition(s *Schema) string {
 	return fmt.Sprintf("CREATE %sTABLE %s (\n    %s\n)", t.Persistence(), s.Qualified(t.FullName()), strings.Join(parts, ",\n    "))
 }
 
-func (column Column) definition() string {
+func (column Column) definition(t *Table) string {
 	name := expr.QuoteIdentifier(column.Name)
 	text := name + " " + column.typeName()
 	if column.Collation != "" {
@@ -48,15 +48,23 @@ func (column Column) definition() string {
 		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (%s)", text, when, options)
 	case column.Sequence != nil:
 		return name + " " + serialNames[column.Type.Kind]
-	case column.Default != nil && column.Default.Op == expr.Cast && column.Default.Type.Mod != 0 && !column.Default.Explicit:
-		text += " DEFAULT (" + column.Default.Args[0].SQL(nil) + ")" // spelled out, the cast would cut a string that it now refuses
+	case column.Generated != nil:
+		text += " GENERATED ALWAYS AS (" + unfitted(column.Generated).SQL(t.ColumnName) + ") STORED"
 	case column.Default != nil:
-		text += " DEFAULT (" + column.Default.SQL(nil) + ")"
+		text += " DEFAULT (" + unfitted(column.Default).SQL(nil) + ")"
 	}
 	if column.NotNull {
 		text += " NOT NULL"
 	}
 	return text
+}
+
+// unfitted leaves out the cast to a column's length. Spelled out, that would cut a string which it now refuses.
+func unfitted(value *expr.Expr) *expr.Expr {
+	if value.Op == expr.Cast && value.Type.Mod != 0 && !value.Explicit {
+		return value.Args[0]
+	}
+	return value
 }
 
 // identityOptions names the sequence's type if that is not its column's. An earlier release could narrow the type until the

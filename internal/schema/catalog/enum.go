@@ -102,6 +102,7 @@ func (t *Table) visitExprs(visit func(**expr.Expr)) {
 	for i := range t.Columns {
 		visit(&t.Columns[i].Default)
 		visit(&t.Columns[i].Missing)
+		visit(&t.Columns[i].Generated)
 	}
 	for i := range t.Checks {
 		visit(&t.Checks[i].Expr)

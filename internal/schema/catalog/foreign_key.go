@@ -159,7 +159,7 @@ func (t *Table) RemoveForeignKey(id base.IndexID) {
 func (fk *ForeignKey) holdsForNulls(t, old *Table) bool {
 	nulls := 0
 	for _, slot := range fk.Columns {
-		if column := t.Columns[slot]; slot >= len(old.Columns) && !column.Filled && column.Missing.Value.IsNull() {
+		if column := t.Columns[slot]; slot >= len(old.Columns) && !column.Filled && column.Generated == nil && column.Missing.Value.IsNull() {
 			nulls++
 		}
 	}

@@ -54,11 +54,17 @@ func (ix *Index) UniqueRule() string {
 
 func (ix *Index) isKnownUnique() bool { return ix.Unique && !ix.Hidden && ix.State.Reads() }
 
-// ChecksDigest stands for the checks and unique constraints that all of a table's rows are known to meet.
+// ChecksDigest stands for the checks, generated columns and unique constraints that all of a table's rows are known to meet.
 func (t *Table) ChecksDigest() (digest uint64) {
 	for _, check := range t.Checks {
 		if check.State == Valid {
 			condition, _ := json.Marshal(check.Expr) // as it is stored
+			digest += xxhash.Sum64(condition)
+		}
+	}
+	for _, column := range t.Columns {
+		if column.Generated != nil {
+			condition, _ := json.Marshal(column.Generated)
 			digest += xxhash.Sum64(condition)
 		}
 	}
@@ -152,7 +158,7 @@ func (t *Table) BareColumns(later *Schema) string {
 			c.Type.Enum = &datum.EnumType{Name: later.Qualified(later.tables[TableID(enum.ID)].FullName())}
 		}
 		if !c.Hidden {
-			parts = append(parts, Column{Name: c.Name, Type: c.Type, Collation: c.Collation}.definition())
+			parts = append(parts, Column{Name: c.Name, Type: c.Type, Collation: c.Collation}.definition(t))
 		}
 	}
 	if t.Primary().Constraint {

@@ -85,6 +85,9 @@ type Column struct {
 	Collation string `json:",omitzero"`
 	HadNulls  bool   `json:",omitzero"` // NotNull was set later, so an older snapshot may still find a NULL
 
+	// Generated computes the value from the row's other columns: see generated.go. It is set only since wire.V7.
+	Generated *expr.Expr `json:",omitempty"`
+
 	// Written is the constant that Default was written as, if the column's type has changed its value. It is set only since wire.V6.
 	Written *expr.Expr `json:",omitempty"`
 

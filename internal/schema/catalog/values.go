@@ -22,7 +22,8 @@ func (t *Table) HasOtherValues(earlier *Table) bool {
 	if t.Rewritten == nil || t.Primary().ID == earlier.Primary().ID {
 		return false
 	}
-	return t.Rewritten.From != earlier.Primary().ID || slices.ContainsFunc(t.Rewritten.Conversions, Conversion.computes)
+	changes := func(c Conversion) bool { return t.Columns[c.Slot].Generated == nil && c.computes() }
+	return t.Rewritten.From != earlier.Primary().ID || slices.ContainsFunc(t.Rewritten.Conversions, changes)
 }
 
 // computes reports whether a conversion does more than one cast of its column.

@@ -287,7 +287,7 @@ func (a *alterer) validateConstraint(name string) error {
 func (a *alterer) finish() error {
 	t := a.table
 	a.altered = append(a.altered, t.ID)
-	if err := cmp.Or(a.settlePrimaryKey(), a.checkRetypedKeys()); err != nil {
+	if err := cmp.Or(checkNotGenerated(t, a.primaryKey), a.settlePrimaryKey(), a.checkRetypedKeys()); err != nil {
 		return err
 	}
 	alteration := &catalog.Alteration{Target: t, Conversions: a.conversions}

@@ -39,11 +39,17 @@ func (a *alterer) addNewColumn(def *pg.ColumnDef, ifNotExists bool) error {
 		}
 		column.Missing = expr.NewConst(value.Clone(), column.Type)
 	}
-	return a.addDeferred()
+	if err := a.addDeferred(); err != nil {
+		return err
+	}
+	return a.generateForRows(len(t.Columns) - 1)
 }
 
 // dropColumn also drops the table's own indexes and constraints on the column.
 func (a *alterer) dropColumn(slot int, command *pg.AlterTableCmd) error {
+	if err := a.dropGeneratedFrom(slot, command); err != nil {
+		return err
+	}
 	if err := releaseColumn(a.table, slot, cascades(command.Behavior), pgerr.DependentObjectsStillExist); err != nil {
 		return err
 	}
@@ -68,6 +74,8 @@ func (a *alterer) changeDefault(slot int, command *pg.AlterTableCmd) error {
 	column := &a.table.Columns[slot]
 	if column.Identity != catalog.NoIdentity {
 		return a.errOfColumn(slot, pgerr.SyntaxError, "is an identity column")
+	} else if column.Generated != nil {
+		return a.errOfColumn(slot, pgerr.SyntaxError, "is a generated column")
 	}
 	if column.Filled && slot >= len(a.old.Columns) {
 		return pgerr.Unsupported("changing a volatile default in the statement that adds its column")
@@ -112,7 +120,7 @@ func (a *alterer) addIdentity(slot int, command *pg.AlterTableCmd) error {
 		return a.errOfColumn(slot, pgerr.NotInPrerequisiteState, "must be declared NOT NULL before identity can be added")
 	case column.Identity != catalog.NoIdentity:
 		return a.errOfColumn(slot, pgerr.NotInPrerequisiteState, "is already an identity column")
-	case column.Default != nil || column.Sequence != nil:
+	case column.Default != nil || column.Sequence != nil || column.Generated != nil:
 		return a.errOfColumn(slot, pgerr.NotInPrerequisiteState, "already has a default value")
 	default:
 		return a.setDefault(column, command.Def.GetConstraint())

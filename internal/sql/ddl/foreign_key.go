@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,7 +95,7 @@ func (c *Context) bindForeignKey(t *catalog.Table, w writtenKey) (fk catalog.For
 			fk.Index = parent.Primary().Lineage()
 		}
 	}
-	return fk, c.checkForeignKey(&fk, t, parent)
+	return fk, cmp.Or(checkActionsOn(t, &fk), c.checkForeignKey(&fk, t, parent))
 }
 
 func referencedColumns(parent *catalog.Table, names []string) (slots []int, err error) {

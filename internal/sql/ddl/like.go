@@ -10,7 +10,7 @@ import (
 )
 
 // The options of LIKE, as PostgreSQL's parser numbers them.
-const likeComments, likeConstraints, likeDefaults, likeIdentity, likeIndexes = 1 << 0, 1 << 2, 1 << 3, 1 << 5, 1 << 6
+const likeComments, likeConstraints, likeDefaults, likeGenerated, likeIdentity, likeIndexes = 1 << 0, 1 << 2, 1 << 3, 1 << 4, 1 << 5, 1 << 6
 
 // addLike copies another table's columns, and what else the clause includes.
 func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
@@ -34,6 +34,11 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 			}
 			return nil
 		})
+	}
+	for slot, column := range source.Columns {
+		if column.Generated != nil && clause.Options&likeGenerated != 0 {
+			t.Columns[slots[slot]].Generated = moved(column.Generated)
+		}
 	}
 	for _, check := range source.Checks {
 		if clause.Options&likeConstraints != 0 && check.State.Public() {

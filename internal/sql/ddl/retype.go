@@ -24,6 +24,9 @@ func (a *alterer) changeType(slot int, command *pg.AlterTableCmd) error {
 	if err := releaseColumn(a.table, slot, false, pgerr.FeatureNotSupported); err != nil {
 		return err
 	}
+	if err := checkRetypable(a.table, slot); err != nil {
+		return err
+	}
 	a.retyped = append(a.retyped, slot)
 	to, collation, err := a.columnType(def, column.Name)
 	if err != nil {

@@ -78,7 +78,7 @@ func (c *Context) Table(s *pg.CreateStmt, name catalog.Name) (*catalog.Table, *c
 		}
 	}
 	err := b.addDeferred()
-	return b.table, b.primaryKey, err
+	return b.table, b.primaryKey, cmp.Or(err, checkNotGenerated(b.table, b.primaryKey))
 }
 
 func (b *tableBuilder) addDeferred() error {
@@ -229,7 +229,7 @@ func (b *tableBuilder) addConstraint(c constraint) error {
 	case pg.ConstrType_CONSTR_FOREIGN:
 		return b.addForeignKey(c)
 	case pg.ConstrType_CONSTR_GENERATED:
-		return pgerr.Unsupported("a generated column")
+		return b.setGenerated(c)
 	case pg.ConstrType_CONSTR_EXCLUSION:
 		return b.addExclusion(c)
 	}

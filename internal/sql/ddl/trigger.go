@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -149,6 +150,9 @@ func (c *Context) setCondition(t *catalog.Table, trigger *catalog.Trigger, condi
 		names := syntax.Names(ref.Fields)
 		if slot, found := t.Column(names[len(names)-1]); found {
 			trigger.Reads = append(trigger.Reads, slot)
+		}
+		if trigger.Before {
+			err = cmp.Or(err, checkComputedYet(t, ref))
 		}
 		if events := absent[names[0]]; events != 0 && (!trigger.EachRow || trigger.Events&events != 0) {
 			err = pgerr.New(pgerr.InvalidObjectDefinition, "this trigger's WHEN condition cannot reference %s values", strings.ToUpper(names[0]))

@@ -38,7 +38,8 @@ func (b *Builder) insert(s *pg.InsertStmt) (Result, error) {
 		switch {
 		case column.Identity != catalog.NoIdentity && s.Override == pg.OverridingKind_OVERRIDING_USER_VALUE && err == nil:
 			continue
-		case column.Identity == catalog.IdentityAlways && s.Override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE && !allDefault(s, i):
+		case column.Generated != nil && err == nil && !allDefault(s, i),
+			column.Identity == catalog.IdentityAlways && s.Override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE && !allDefault(s, i):
 			return Result{}, alwaysGenerated("cannot insert a non-DEFAULT value into column %q", column)
 		case err != nil:
 			return Result{}, err
@@ -83,11 +84,7 @@ func (b *Builder) CopyIn(name *pg.RangeVar, names []string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	var named []*pg.ResTarget
-	for _, name := range names {
-		named = append(named, &pg.ResTarget{Name: name, Location: -1})
-	}
-	columns, err := targetColumns(scan.Table, named)
+	columns, err := CopiedColumns(scan.Table, names)
 	if err != nil {
 		return Result{}, err
 	}
@@ -97,6 +94,19 @@ func (b *Builder) CopyIn(name *pg.RangeVar, names []string) (Result, error) {
 	}
 	insert, err := b.newInsert(scan, &Feed{input.IDs}, given)
 	return Result{Node: insert, Columns: input.Columns}, err
+}
+
+// CopiedColumns returns those of a COPY of a table: the named ones, or else all that are not generated.
+func CopiedColumns(t *catalog.Table, names []string) ([]*catalog.Column, error) {
+	var named []*pg.ResTarget
+	for _, name := range names {
+		if slot, ok := t.Column(name); ok && t.Columns[slot].Generated != nil {
+			return nil, pgerr.New(pgerr.InvalidColumnReference, "column %q is a generated column", name).WithDetail("Generated columns cannot be used in COPY.")
+		}
+		named = append(named, &pg.ResTarget{Name: name, Location: -1})
+	}
+	columns, err := targetColumns(t, named)
+	return slices.DeleteFunc(columns, func(c *catalog.Column) bool { return !c.IsCopied() }), err
 }
 
 // newInsert gives its default to each column that is not given.

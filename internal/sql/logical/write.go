@@ -143,7 +143,7 @@ func (b *Builder) assignments(t *catalog.Table, list []*pg.Node, scope bind.Scop
 				return nil, err
 			}
 		}
-		if column.Identity == catalog.IdentityAlways && source.GetSetToDefault() == nil {
+		if (column.Identity == catalog.IdentityAlways || column.Generated != nil) && source.GetSetToDefault() == nil {
 			return nil, alwaysGenerated("column %q can only be updated to DEFAULT", column)
 		}
 		var value *expr.Expr
@@ -159,6 +159,7 @@ func (b *Builder) assignments(t *catalog.Table, list []*pg.Node, scope bind.Scop
 		use := b.lastTarget()
 		use.Assigns = append(use.Assigns, slot)
 	}
+	b.lastTarget().Assigns = t.WithGenerated(b.lastTarget().Assigns)
 	return set, nil
 }
 
@@ -188,8 +189,11 @@ func (b *Builder) partOfRow(several *pg.MultiAssignRef, scope bind.Scope, fields
 }
 
 func alwaysGenerated(format string, column *catalog.Column) error {
-	return pgerr.New(pgerr.GeneratedAlways, format, column.Name).
-		WithDetail("Column %q is an identity column defined as GENERATED ALWAYS.", column.Name)
+	err := pgerr.New(pgerr.GeneratedAlways, format, column.Name)
+	if column.Generated != nil {
+		return err.WithDetail("Column %q is a generated column.", column.Name)
+	}
+	return err.WithDetail("Column %q is an identity column defined as GENERATED ALWAYS.", column.Name)
 }
 
 // columnValue binds what is to be stored in a column, which may be DEFAULT.

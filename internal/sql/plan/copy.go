@@ -77,20 +77,39 @@ func (p *planner) copyOut(s *pg.CopyStmt, c *Copy) (Node, error) {
 			Op:         pg.SetOperation_SETOP_NONE,
 			FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: s.Relation}}},
 		}
-		for _, name := range syntax.Names(s.Attlist) {
-			query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(logical.ColumnRef(name), -1))
-		}
-		if len(query.TargetList) == 0 {
-			query.TargetList = []*pg.Node{logical.StarTarget}
+		var err error
+		if query.TargetList, err = p.copiedTargets(s); err != nil {
+			return nil, err
 		}
 		statement = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 	}
 	node, err := p.statement(statement)
 	c.Columns, c.Styles = p.plan.Columns, p.Styles
-	if err == nil && c.Columns == nil {
+	if err == nil && c.Columns == nil && s.Query != nil {
 		return nil, pgerr.New(pgerr.FeatureNotSupported, "COPY query must have a RETURNING clause")
 	}
 	return node, err
+}
+
+// copiedTargets returns the select list of a COPY of a relation.
+func (p *planner) copiedTargets(s *pg.CopyStmt) (targets []*pg.Node, _ error) {
+	names := syntax.Names(s.Attlist)
+	if relation, err := p.Input.Relation(s.Relation); err == nil && relation.Table != nil {
+		columns, err := logical.CopiedColumns(relation.Table, names)
+		if err != nil {
+			return nil, err
+		}
+		names = nil
+		for _, column := range columns {
+			names = append(names, column.Name)
+		}
+	} else if len(names) == 0 {
+		return []*pg.Node{logical.StarTarget}, nil
+	}
+	for _, name := range names {
+		targets = append(targets, pg.MakeResTargetNodeWithVal(logical.ColumnRef(name), -1))
+	}
+	return targets, nil
 }
 
 // copyOptions lists the options, and the formats that have each.

@@ -132,8 +132,15 @@ func (p *planner) modify(node *logical.Modify, n need) relation {
 	modify := &Modify{Scan: path.scan, Condition: p.lower(expr.NewAnd(kept...), r.slots), Set: p.lowerAssignments(node.Set, r.slots), Single: path.single}
 	// A pushed-down update commits by itself, so it must be all that the statement does.
 	modify.ByKey = path.single && path.scan.Index.Primary && len(kept) == 0 && every(logical.Assigned(modify.Set), pushable) &&
-		len(p.subqueries) == 0 && !p.hasWith && len(scan.Table.Triggers)+len(p.plan.Routines) == 0
+		len(p.subqueries) == 0 && !p.hasWith && len(scan.Table.Triggers)+len(p.plan.Routines) == 0 && !regenerates(scan.Table, node.Set)
 	return r.with(modify)
+}
+
+// regenerates reports whether an update needs a generated column computed, which a shard does not do.
+func regenerates(t *catalog.Table, set []logical.Assignment) bool {
+	return slices.ContainsFunc(set, func(a logical.Assignment) bool {
+		return t.Columns[a.Slot].Generated != nil || t.GeneratedFrom(a.Slot) != nil
+	})
 }
 
 func (p *planner) lowerAssignments(set []logical.Assignment, slots layout) []logical.Assignment {

@@ -69,9 +69,9 @@ func (e *encoder) describe(schema *catalog.Schema, t *catalog.Table) (*descripti
 	}
 	var messages [][]byte
 	b := append(appendString(appendString(be.AppendUint32([]byte{'R'}, uint32(t.ID)), schema.ScopeName(t.Namespace)), t.Name), identity)
-	b = be.AppendUint16(b, visibleColumns(t))
+	b = be.AppendUint16(b, sentColumns(t))
 	for slot, c := range t.Columns {
-		if c.Hidden {
+		if !c.IsCopied() {
 			continue
 		}
 		b = appendString(appendBool(b, d.key == nil || slices.Contains(d.key, slot)), c.Name)
@@ -99,9 +99,9 @@ func (e *encoder) describe(schema *catalog.Schema, t *catalog.Table) (*descripti
 	return d, nil
 }
 
-func visibleColumns(t *catalog.Table) (n uint16) {
+func sentColumns(t *catalog.Table) (n uint16) {
 	for i := range t.Columns {
-		if !t.Columns[i].Hidden {
+		if t.Columns[i].IsCopied() {
 			n++
 		}
 	}
@@ -141,11 +141,11 @@ func (e *encoder) Row(in feed.Relation, before, after []datum.Datum) error {
 
 // appendTuple has NULL for the slots that are not among only, unless that is nil.
 func (e *encoder) appendTuple(b []byte, t *catalog.Table, row []datum.Datum, only []int) []byte {
-	b = be.AppendUint16(b, visibleColumns(t))
+	b = be.AppendUint16(b, sentColumns(t))
 	for slot := range t.Columns {
 		c, start := &t.Columns[slot], len(b)+5
 		switch {
-		case c.Hidden:
+		case !c.IsCopied():
 			continue
 		case row[slot].IsNull() || only != nil && !slices.Contains(only, slot):
 			b = append(b, 'n')

@@ -272,7 +272,7 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 			created.Checks[i].Expr = d.pastRivals(check.Expr)
 		}
 		for slot, column := range t.Columns {
-			created.Columns[slot].Default = d.pastRivals(created.Columns[slot].Default)
+			created.Columns[slot].Default, created.Columns[slot].Generated = d.pastRivals(created.Columns[slot].Default), d.pastRivals(column.Generated)
 			if drawsFromIdentity(schema, column.Default) {
 				created.Columns[slot].Default = nil
 			}

@@ -56,9 +56,12 @@ func (p *replayer) resolve(ctx context.Context, relation *pglogrepl.RelationMess
 		}
 	}
 	return t, p.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		t.Columns = nil // of an earlier try
 		described, err := conn.PgConn().Prepare(ctx, "", "TABLE "+t.Name, nil)
 		for i := 0; err == nil && i < len(described.Fields); i++ {
-			t.Columns = append(t.Columns, described.Fields[i].Name)
+			if column := described.Fields[i].Name; !p.tables[t.Name].generates(column) {
+				t.Columns = append(t.Columns, column)
+			}
 		}
 		return err
 	})

@@ -25,14 +25,15 @@ type table struct {
 
 const (
 	identifier   = `(?:[^\s";]+|(?:"[^"]*")+)`
+	stored       = ") STORED" // ends the expression of a generated column
 	betweenLines = ",\n    "
 )
 
 var (
 	createTable    = regexp.MustCompile(`(?s)^((?:[^"(]|"[^"]*")+\(\n    )(.*)\n\)$`)
 	constraintLine = regexp.MustCompile(`^CONSTRAINT (` + identifier + `) (PRIMARY KEY)?`)
-	// columnLine has the name, the type, the default or the identity, and NOT NULL.
-	columnLine      = regexp.MustCompile(`(?s)^(` + identifier + `) ((?:[^"]|"[^"]*")+?)( DEFAULT \(.*\)| GENERATED .*\))?( NOT NULL)?$`)
+	// columnLine has the name, the type, the default, the identity or the generation, and NOT NULL.
+	columnLine      = regexp.MustCompile(`(?s)^(` + identifier + `) ((?:[^"]|"[^"]*")+?)( DEFAULT \(.*\)| GENERATED .*\)(?: STORED)?)?( NOT NULL)?$`)
 	routingOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"|( WITH \(route_by ?= ?(?:'[^']*')+\))`)
 )
 
@@ -75,6 +76,14 @@ func (t *table) alter(action string) string {
 	return entering.FindString(t.head) + "ALTER TABLE " + quoted(t.Name) + " " + action
 }
 
+// generates reports whether a column is generated, so that neither the rows nor the changes have it.
+func (t *table) generates(name string) bool {
+	return slices.ContainsFunc(t.columns, func(line string) bool {
+		column := columnLine.FindStringSubmatch(line)
+		return column != nil && strings.HasSuffix(column[3], stored) && (column[1] == name || column[1] == pgx.Identifier{name}.Sanitize())
+	})
+}
+
 // isDuplicateKey reports whether a row has failed on the primary key.
 func (t *table) isDuplicateKey(failure *pgconn.PgError) bool {
 	return hasCode(failure, pgerr.UniqueViolation) && slices.ContainsFunc(t.constraints, func(line string) bool {
@@ -96,6 +105,9 @@ func (t *table) substitutes(line string) []substitute {
 			substitute{nil, []string{t.alter("ADD " + line)}})
 	}
 	name, kind, value, notNull := column[1], column[2], column[3], column[4]
+	if strings.HasSuffix(value, stored) { // the rows lack it
+		return append(all, substitute{nil, []string{t.alter("ADD " + line)}})
+	}
 	verb := " ADD"
 	if strings.HasPrefix(value, " DEFAULT") {
 		verb = " SET"

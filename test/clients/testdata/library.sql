@@ -58,3 +58,9 @@ INSERT INTO books (author, title, tags, added, cover) VALUES
     (2, E'At Swim\tTwo-Birds\n', NULL, NULL, NULL);
 INSERT INTO loans VALUES (1, '2024-02-29', DEFAULT, '1 mon 2 days 03:00');
 INSERT INTO notes (line) VALUES ('back\slash'), (NULL);
+CREATE TABLE fines (
+    days  int,
+    total numeric(6, 1) GENERATED ALWAYS AS (days * rate) STORED NOT NULL,
+    rate  numeric
+);
+INSERT INTO fines (days, rate) VALUES (3, 0.25), (0, 1);

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
@@ -51,7 +52,7 @@ func (r *relation) attributes(yield func(int, *catalog.Column) bool) {
 var identityCodes = map[catalog.Identity]string{catalog.IdentityAlways: "a", catalog.IdentityByDefault: "d"}
 
 func (s *snapshot) fillAttributes(w *writer) {
-	add := w.columns("attrelid attname atttypid attlen attnum attndims atttypmod attbyval attalign attstorage attnotnull atthasdef attidentity attcollation")
+	add := w.columns("attrelid attname atttypid attlen attnum attndims atttypmod attbyval attalign attstorage attnotnull atthasdef attidentity attgenerated attcollation")
 	addDropped := w.columns("attrelid attname attnum attisdropped attstattarget attlen attbyval atttypmod attalign attstorage")
 	for _, r := range s.relationsFor(w, "attrelid") {
 		for i, column := range r.columns[:r.attributeCount()] {
@@ -65,7 +66,7 @@ func (s *snapshot) fillAttributes(w *writer) {
 				collation = choose[uint32](column.Collation == "C", cCollation, cCollation+1)
 			}
 			add(r.oid, column.Name, t.oid, t.length, i+1, choose(column.Type.Array, 1, 0), int(column.Type.Typmod()), t.byValue(), t.alignment(), t.storage(),
-				column.NotNull, hasDefault(column), identityCodes[column.Identity], collation)
+				column.NotNull, hasDefault(column), identityCodes[column.Identity], choose(column.Generated != nil, "s", ""), collation)
 		}
 	}
 }
@@ -75,7 +76,7 @@ func hasDefault(column catalog.Column) bool {
 	if e := column.Default; e != nil {
 		return e.Op != expr.Const || !e.Value.IsNull()
 	}
-	return column.Identity == catalog.NoIdentity && column.Sequence != nil
+	return column.Generated != nil || column.Identity == catalog.NoIdentity && column.Sequence != nil
 }
 
 func (s *snapshot) fillDefaults(w *writer) {
@@ -83,23 +84,23 @@ func (s *snapshot) fillDefaults(w *writer) {
 	for _, r := range s.relations {
 		for i, column := range r.attributes {
 			if hasDefault(*column) {
-				add(s.derived[defaultKey(r, i)], r.oid, i+1, storedText(s.defaultOf(column, false), s.defaultOf(column, true)))
+				add(s.derived[defaultKey(r, i)], r.oid, i+1, storedText(s.defaultOf(r.table, column, false), s.defaultOf(r.table, column, true)))
 			}
 		}
 	}
 }
 
 // defaultOf leaves out the conversion to the column's type, as PostgreSQL does. Schema tools parse the result.
-func (s *snapshot) defaultOf(column *catalog.Column, pretty bool) string {
+func (s *snapshot) defaultOf(t *catalog.Table, column *catalog.Column, pretty bool) string {
 	if column.Sequence != nil {
 		return "nextval(" + quoteLiteral(s.nameOf(s.byOID[uint32(column.Sequence.ID)])) + "::regclass)"
 	}
-	e := column.Default
+	e := cmp.Or(column.Generated, column.Default)
 	if e.Op == expr.Cast && !e.Explicit && expr.CoercionOf(e.Args[0].Type, e.Type) <= expr.Assignment {
 		e = e.Args[0]
 	}
 	if e.Op != expr.Const {
-		return s.print(e, nil, pretty)
+		return s.print(e, t, pretty)
 	}
 	text := datum.Format(e.Type, e.Value)
 	isNumber := e.Type.IsInteger() || e.Type.Is(datum.Numeric) || e.Type.Is(datum.Float4) || e.Type.Is(datum.Float8)

@@ -55,7 +55,7 @@ FROM pg_views;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name, attname AS column_name,
-    attnum::int AS ordinal_position, pg_get_expr(adbin, adrelid)::varchar AS column_default,
+    attnum::int AS ordinal_position, CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END::varchar AS column_default,
     CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
     CASE WHEN typcategory = 'A' THEN 'ARRAY' WHEN typtype = 'e' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
     information_schema._pg_char_max_length(atttypid, atttypmod) AS character_maximum_length,
@@ -77,7 +77,8 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname A
     seqstart::varchar AS identity_start, seqincrement::varchar AS identity_increment,
     seqmax::varchar AS identity_maximum, seqmin::varchar AS identity_minimum,
     CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS identity_cycle,
-    'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
+    CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar AS is_generated,
+    CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END::varchar AS generation_expression,
     CASE WHEN relkind = 'r' AND n.nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = relnamespace
