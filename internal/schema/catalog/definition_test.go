@@ -16,7 +16,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
 		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision founded flaws",
 		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Columns Indexes Checks Offline Revision CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
-		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt Comment",
+		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt Comment Generated",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment Granted",
 		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Routines Renamed Checked Barrier",
@@ -25,7 +25,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 		reflect.TypeFor[Enum]():     "Values",
 		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses Sound NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin LockedAs PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
 		reflect.TypeFor[Key]():      "Expr Order Class Tokens",
-		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB MemberOf Settings Defaults SequenceDefaults Verifier Grants",
+		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB Replication MemberOf Settings Defaults SequenceDefaults Verifier Grants",
 		reflect.TypeFor[Scope]():    "ACL OfDatabaseOwner Node Extensions",
 	} {
 		for field := range typ.Fields() {
@@ -39,7 +39,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 // A restore would refuse the limits of a bigint for an integer column.
 func TestAnIdentityOfVersion2HasTheLimitsOfItsColumn(t *testing.T) {
 	column := Column{Name: "id", Type: datum.Int4.Type(), Identity: IdentityAlways, Sequence: &Sequence{Start: 1, Increment: 1}}
-	if got := column.definition(); !strings.Contains(got, "MAXVALUE 2147483647 ") {
+	if got := column.definition(new(Table)); !strings.Contains(got, "MAXVALUE 2147483647 ") {
 		t.Error(got)
 	}
 }
