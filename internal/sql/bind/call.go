@@ -67,7 +67,7 @@ func (b *Binder) function(name string, args []*expr.Expr) (*expr.Expr, error) {
 		return b.coerce(args[0], kind.Type(), expr.Explicit)
 	case len(args) == 1 && takesSearchConfig(overloads):
 		return b.withSearchConfig(name, args)
-	case name == "age" && len(args) == 1:
+	case name == "age" && len(args) == 1 && !args[0].Type.Is(datum.XID):
 		args = []*expr.Expr{expr.NewCall(expr.Builtins("current_date")[0]), args[0]}
 	case name == "row_to_json" && len(args) == 2: // the row has become JSON by now
 		return nil, b.unresolved(name, []datum.Type{datum.Unknown.Type(), args[1].Type}, false)
