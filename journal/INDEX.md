@@ -259,6 +259,7 @@ This page is generated. [README.md](README.md) says how.
 | [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) | A block keeps writers out of what it drops, empties or renames | current |
 | [4151](4151-a-star-gets-the-whole-row-or-an-error.md) | A statement with a star gets the whole row, or an error | current |
 | [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
+| [4981](4981-generated-columns.md) | Stored generated columns | current |
 
 ### Bugs that independent checks found
 
@@ -605,6 +606,7 @@ This page is generated. [README.md](README.md) says how.
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
 | [4742](4742-skip-an-offset-without-its-rows.md) | Skip an OFFSET without its rows | current |
+| [4980](4980-what-job-queues-and-debezium-need.md) | What job queues and Debezium need | current |
 
 ### Bugs that independent checks found
 
