@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard/locktable"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/storage/store"
 )
@@ -24,6 +25,7 @@ type machine struct {
 	host  *Host
 	group *replica.Group
 	id    base.ShardID
+	gate  admission.Gate // for long scans
 
 	// Only the apply goroutine uses these.
 	prepares         map[shardapi.ID]*prepare

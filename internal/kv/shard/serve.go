@@ -215,7 +215,7 @@ func (h *Host) serveGet(ctx context.Context, _ base.NodeID, req *shardapi.ReadRe
 }
 
 func (h *Host) serveScan(ctx context.Context, _ base.NodeID, req *shardapi.ReadRequest[shardapi.Scan]) (*shardapi.ReadReply[shardapi.Page], error) {
-	scans := req.Questions
+	ctx, scans := withDeadline(ctx, req.TimeLeft), req.Questions
 	reply := shardapi.NewReadReply[shardapi.Page](len(scans))
 	at := beginVote(req, reply, h.clock)
 	defer endVote(reply, h.clock)

@@ -150,6 +150,8 @@ type ReadRequest[Q any] struct {
 	WantsVote bool // see clock.Vote
 	// Advances has the leader read at its vote's Floor, if that is above At.
 	Advances bool
+	// TimeLeft, if not 0, is how long the statement of a scan has until its timeout. It is new in wire.V7.
+	TimeLeft time.Duration
 	one      [1]Q // most requests have no more, and decode in one allocation
 }
 
@@ -162,6 +164,9 @@ func (r *ReadRequest[Q]) Wire(c *wire.Codec) {
 	wire.Slice(c, &r.Questions, func(c *wire.Codec, q *Q) { any(q).(wire.Message).Wire(c) })
 	if c.Since(wire.V6, r.WantsVote || r.Advances) {
 		c.Flags(&r.WantsVote, &r.Advances)
+	}
+	if c.Since(wire.V7, r.TimeLeft != 0) {
+		wire.Int(c, &r.TimeLeft)
 	}
 }
 

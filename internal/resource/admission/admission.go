@@ -6,7 +6,8 @@
 // only protection is to keep the run queue short. So surplus work waits here instead,
 // as blocked goroutines. If this queue keeps growing, new statements are refused.
 //
-// The cores and the heap belong to the process, so there is one controller.
+// The cores and the heap belong to the process, so there is one controller. What other nodes send to one shard or
+// row can overload that alone: see Gate and Congestion.
 //
 // Invariants:
 //
