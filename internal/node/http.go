@@ -15,7 +15,6 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
-	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/net/pending"
 	"ledgerline/internal/net/port"
 	"ledgerline/internal/node/console"
@@ -27,8 +26,6 @@ const (
 	// no timeout, as etcd's members stream to each other in them.
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// confirmTimeout is how long /ready waits for the others to confirm the node's lease.
-	confirmTimeout = 3 * time.Second
 )
 
 // serveHTTP starts first and stops last: etcd's members speak through it, and
@@ -100,35 +97,13 @@ func (n *node) forConsole() (console.Node, error) {
 	return console.Node{Engine: n.engine, Plane: n.plane, Dial: n.dial}, nil
 }
 
-// confirmReadiness is readiness for a node whose clocks may all have stood still, and so may show a lease
-// that has ended. It asks the others, as a statement does.
-func (n *node) confirmReadiness(ctx context.Context) error {
-	if err := n.readiness(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, confirmTimeout, clock.ErrNoQuorum)
-	defer cancel()
-	if err := n.leases.Confirm(ctx, true); err != nil {
-		return err
-	}
-	return n.readiness()
-}
-
-func (n *node) reportReadiness(w http.ResponseWriter, r *http.Request) {
-	if err := n.confirmReadiness(r.Context()); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "ready")
-}
-
 var temporaryBytes = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "ledgerline_temporary_bytes", Help: "Temporary data of index builds, sorts and Raft snapshots, in memory and on disk.",
 })
 
 func (n *node) reportMetrics(w http.ResponseWriter, r *http.Request) {
 	temporaryBytes.Set(float64(spool.Held() + temporaryFileBytes(n.Dir)))
-	if n.readiness() == nil {
+	if n.fitness() == nil {
 		readyGauge.Set(1)
 	} else {
 		readyGauge.Set(0)

@@ -22,6 +22,7 @@
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
 //   - net.delay: All that it sends to other nodes is up to 50 ms late.
+//   - net.judged-slow: It takes itself for much slower than its peers, whatever they say.
 //   - disk.volatile: Set from the start: what it has not synced is lost when it is killed, as in a power cut.
 //   - disk.slow: Each sync takes up to 200 ms.
 //   - disk.hung: No sync returns.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 )
 
 // A machine that is slow but alive cannot judge that by itself: while it is starved of CPU it measures
@@ -206,4 +207,4 @@ func (s *standing) isSlow(now time.Time) bool {
 }
 
 // Slow reports whether this node's peers find it much slower than each other, or have done so lately.
-func (t *Transport) Slow() bool { return t.standing.isSlow(time.Now()) }
+func (t *Transport) Slow() bool { return t.standing.isSlow(time.Now()) || fault.On("net.judged-slow") }
