@@ -136,7 +136,7 @@ func addTuningFlags(flags *pflag.FlagSet, config *node.Config) {
 	config.MoveRate = node.DefaultMoveRate
 	flags.Var((*limit)(&config.MoveRate), "move-rate", "how much a node sends and receives in a second to move replicas; 0 for no throttle at all")
 	config.MaxShardBytes = node.DefaultMaxShardBytes
-	flags.Var((*limit)(&config.MaxShardBytes), "max-shard-size", "the size beyond which a shard is split in two; 0 to split only on request")
+	flags.Var((*limit)(&config.MaxShardBytes), "max-shard-size", "the size beyond which a shard is split in two; 0 to split only on request, and not for load either")
 	flags.Var(setting{&config.Settings, settings.LogMinDuration}, "log-min-duration-statement", "log each statement that takes at least so long, such as 200ms; -1 for none")
 	flags.DurationVar(&config.DeadAfter, "dead-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (default 5m)")
 	flags.DurationVar(&config.LeasePeriod, "lease", 0, "how long a schema lease lasts, fixed when the cluster is founded (default 10s)")

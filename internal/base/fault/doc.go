@@ -48,6 +48,7 @@
 //     The rest of the node goes on.
 //   - replica.long-election-timeout: Set from the start: its replicas wait 30 s before an election, so a leader changes
 //     only by a leadership transfer.
+//   - replica.hasty-splits: One measurement, and any rate of requests, is enough for it to split a shard for its load.
 //   - pgwire.no-drain-timeout: When it is stopped, it waits longer for its clients.
 //   - placement.stale: Its copy of the shard map no longer changes.
 //   - node.cannot-lead: It transfers all its leaderships to its peers.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -48,12 +47,12 @@ const (
 	sizeInterval = 10 * time.Second
 	// autoSplitPause follows a job for such shards that has failed or was cancelled.
 	autoSplitPause = 10 * time.Minute
-	// A shard whose range is less than the mean divided by narrowDivisor is large because of a few routing
+	// A shard whose range is less than the mean divided by narrowDivisor is large or busy because of a few routing
 	// values, which no split can divide. It is left alone.
 	narrowDivisor = 8
 )
 
-// splitState asks to raise the number of shards to SplitTo, or to halve those that are TooLarge.
+// splitState asks to raise the number of shards to SplitTo, or to halve those that are TooLarge, or too busy.
 type splitState struct {
 	SplitTo  int            `json:",omitzero"`
 	TooLarge []base.ShardID `json:",omitzero"`
@@ -372,14 +371,7 @@ func (o *owner) splitLargeShards(ctx context.Context) {
 			continue
 		}
 		statement := fmt.Sprintf("split the shards that have grown beyond %s: %v", humanize.IBytes(uint64(o.MaxShardBytes)), large)
-		id, err := o.record(ctx, newSplit(statement, splitState{TooLarge: large}))
-		if err == nil {
-			err = o.Wait(ctx, id)
-		}
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("shards are too large, and have not been split", "shards", large, "error", err, "next_try_in", autoSplitPause)
-			async.Sleep(ctx, autoSplitPause)
-		}
+		o.halve(ctx, statement, large)
 	}
 }
 
@@ -400,10 +392,15 @@ func (o *owner) largeShards(ctx context.Context) (large []base.ShardID) {
 	shards, sizes := o.Txns.Sizes(ctx)
 	layout := o.Txns.Layout()
 	for i, size := range sizes {
-		wide := layout.Range(shards[i]).Share()*float64(len(shards)*narrowDivisor) > 1
-		if size > o.MaxShardBytes && wide && len(shards)+len(large) < placement.MaxShards {
+		if size > o.MaxShardBytes && isWorthHalving(layout, shards[i], len(large)) {
 			large = append(large, shards[i])
 		}
 	}
 	return large
+}
+
+// isWorthHalving reports whether a shard is wide enough, and there is room for another after those that are planned.
+func isWorthHalving(layout *hashspace.Layout, id base.ShardID, planned int) bool {
+	count := len(layout.Live())
+	return layout.Range(id).Share()*float64(count*narrowDivisor) > 1 && count+planned < placement.MaxShards
 }

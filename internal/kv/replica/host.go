@@ -123,6 +123,7 @@ type Host struct {
 	logProgress   broadcast // a write has ended, or a tick has passed
 
 	leaderChanges atomic.Int64 // how often a replica has gained or lost leadership
+	busyShard     atomic.Pointer[base.ShardID]
 	advertised    atomic.Pointer[loadbalance.Load]
 
 	ticks      atomic.Int64  // since the start

@@ -79,20 +79,32 @@ func (h *Host) advertisedLoad() loadbalance.Load {
 // afresh, and take part in no other load-based transfer until they have.
 func (h *Host) keepBalancingLoad() {
 	var meter gauge
+	var surplus loadbalance.Surplus
 	for range ticker.Every(h.ctx, loadPeriod) {
 		rates := meter.read(h)
 		own, advertised := meter.history.Bounds()
 		h.advertised.Store(&advertised)
 		leaders.Set(float64(len(rates)))
-		if !own.Known() {
-			continue
-		}
 		var candidates []loadbalance.Transfer
-		h.eachGroup(func(g *Group) { candidates = append(candidates, g.leadership.loadTransfers(rates[g])...) })
+		if own.Known() {
+			h.eachGroup(func(g *Group) { candidates = append(candidates, g.leadership.loadTransfers(rates[g])...) })
+		}
+		h.busyShard.Store(nil)
+		if shard, tooBusy := surplus.Observe(own, candidates); tooBusy {
+			h.busyShard.Store(&shard)
+		}
 		if t, found := loadbalance.Choose(own, candidates); found {
 			h.withGroup(t.Shard, func(g *Group) { g.leadership.transferForLoad(t, own) })
 		}
 	}
+}
+
+// TakeBusyShard returns a shard that has long saturated this node, and of which only a part could move to a peer.
+func (h *Host) TakeBusyShard() (base.ShardID, bool) {
+	if shard := h.busyShard.Swap(nil); shard != nil {
+		return *shard, true
+	}
+	return 0, false
 }
 
 // noteLeadershipChange withdraws the advertised load, which no longer holds.
