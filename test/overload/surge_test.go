@@ -31,6 +31,7 @@ func surge(t *testing.T, node *testcluster.Node, queue string, request func(*tes
 		alone = min(alone, time.Since(began))
 	}
 	for _, conn := range conns {
+		defer conn.Close(t.Context())
 		conn.Do(fmt.Sprint("SET statement_timeout = ", max(4*alone, minTimeout).Milliseconds()))
 	}
 	var refused, over atomic.Bool
@@ -59,7 +60,7 @@ func surge(t *testing.T, node *testcluster.Node, queue string, request func(*tes
 	})
 }
 
-func TestAnOverloadedShardRefusesWhatCannotBeOnTime(t *testing.T) {
+func TestAnOverloadedShardOrRowRefusesWhatCannotBeOnTime(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
 	conn := node.Connect()
@@ -74,5 +75,30 @@ func TestAnOverloadedShardRefusesWhatCannotBeOnTime(t *testing.T) {
 	surge(t, node, "shard", count)
 	if err := count(conn); err != nil {
 		t.Error(err)
+	}
+
+	conn.Do("CREATE TABLE stock (id int PRIMARY KEY, sold int); INSERT INTO stock VALUES (1, 0)")
+	var sales atomic.Int64
+	surge(t, node, "row", func(conn *testcluster.Conn) error {
+		err := conn.Try("BEGIN; SELECT sold FROM stock WHERE id = 1 FOR UPDATE; SELECT pg_sleep(0.002); UPDATE stock SET sold = sold + 1 WHERE id = 1")
+		if err != nil {
+			rollBack(conn)
+			return err
+		}
+		if err := conn.Try("SET LOCAL statement_timeout = 0"); err != nil { // so that the commit's outcome is known
+			rollBack(conn)
+			return err
+		}
+		sales.Add(1)
+		return conn.Try("COMMIT")
+	})
+	if sold := conn.Int("SELECT sold FROM stock"); sold != sales.Load() {
+		t.Errorf("%d of %d sales are there", sold, sales.Load())
+	}
+}
+
+// rollBack tries until the timeout spares it.
+func rollBack(conn *testcluster.Conn) {
+	for testcluster.Code(conn.Try("ROLLBACK")) == pgerr.QueryCanceled {
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/shard/locktable"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/storage/store"
 )
 
@@ -59,11 +60,17 @@ func (l *leader) acquire(ctx context.Context, key shardapi.Key, req locktable.Re
 	if holder == req.Txn || !wait {
 		return holder, nil
 	}
+	if deadline := deadlineOf(ctx); !deadline.IsZero() && l.locks.Refuses(key.Index, key.Bytes, req, deadline) {
+		return holder, admission.TooLate("row")
+	}
 	fault.Reach("shard.lock-wait")
 	lockWaiters.Inc()
 	defer lockWaiters.Dec()
 	waiter, timeout := l.locks.Enqueue(key.Index, key.Bytes, req)
 	err = l.waitUnlocking(ctx, waiter.Ready(), timeout)
+	if ctx.Err() != nil {
+		l.locks.NoteGiveUp(waiter)
+	}
 	if asksAgain := !req.PushedDown && timeout != req.Timeout; err == errWaitTimeout && asksAgain {
 		holder = l.locks.Suspend(waiter)
 	} else {
@@ -102,7 +109,7 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 	if req.Tenure.IsHeld() && !l.holds(req.Txn, req.Tenure) {
 		return &shardapi.LockReply{Lost: true}, nil
 	}
-	leasesEnded := l.leasesEnded
+	ctx, leasesEnded := withDeadline(ctx, req.TimeLeft), l.leasesEnded
 	reply := &shardapi.LockReply{Locked: make([]shardapi.LockedEntry, 0, len(req.Locks))}
 	size := 0
 	for i, target := range req.Locks {

@@ -21,6 +21,12 @@ func withDeadline(ctx context.Context, left time.Duration) context.Context {
 	return context.WithValue(ctx, deadlineKey{}, time.Now().Add(left))
 }
 
+// deadlineOf returns what withDeadline has noted, or the zero time.
+func deadlineOf(ctx context.Context) time.Time {
+	deadline, _ := ctx.Value(deadlineKey{}).(time.Time)
+	return deadline
+}
+
 // A gatePass is one page's dealings with its shard's gate.
 type gatePass struct {
 	gate  *admission.Gate // nil if the page is subject to none
@@ -40,8 +46,7 @@ func (p *gatePass) mustEnter() bool {
 }
 
 func (p *gatePass) enter(ctx context.Context, at base.Timestamp) (err error) {
-	deadline, _ := ctx.Value(deadlineKey{}).(time.Time)
-	p.leave, err = p.gate.Enter(ctx, at, deadline)
+	p.leave, err = p.gate.Enter(ctx, at, deadlineOf(ctx))
 	return err
 }
 

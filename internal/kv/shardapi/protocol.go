@@ -318,6 +318,8 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
+	// TimeLeft, if not 0, is how long the statement has until its timeout. It is new in wire.V7.
+	TimeLeft time.Duration
 	// Interactive asks for the reply's Term.
 	Interactive bool
 	Tenure      Tenure
@@ -361,6 +363,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 		c.Bool(&r.Interactive)
 		r.Tenure.Wire(c)
 		c.Bool(&r.Confirm)
+	}
+	if c.Since(wire.V7, r.TimeLeft != 0) {
+		wire.Int(c, &r.TimeLeft)
 	}
 }
 

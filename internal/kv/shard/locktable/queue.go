@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/resource/admission"
 )
 
 const (
@@ -61,14 +62,22 @@ type queue[T comparable] struct {
 	waiters []*Waiter[T]
 	batch   int  // how many at the front are a batch of pushed-down updates
 	txnNext bool // a transaction is served before the next batch, so that none starves
+
+	congestion *admission.Congestion // nil until a waiter has given up
+}
+
+// placeFor returns how many waiters are ahead of a transaction that first asked at some time.
+func (q *queue[T]) placeFor(since base.Timestamp) int {
+	position := len(q.waiters)
+	for position > q.batch && q.waiters[position-1].Since > since {
+		position--
+	}
+	return position
 }
 
 // join adds a waiter, and returns its timeout.
 func (q *queue[T]) join(w *Waiter[T]) time.Duration {
-	position := len(q.waiters)
-	for position > q.batch && q.waiters[position-1].Since > w.Since {
-		position--
-	}
+	position := q.placeFor(w.Since)
 	q.waiters = slices.Insert(q.waiters, position, w)
 	// The gateway of a pushed-down update holds a schema lease while it waits.
 	if w.PushedDown || w.MayDeadlock {
@@ -118,5 +127,8 @@ func (q *queue[T]) front() *Waiter[T] {
 func (q *queue[T]) admit() {
 	if w := q.take(0); !w.PushedDown {
 		q.txnNext = false
+	}
+	if q.congestion != nil {
+		q.congestion.NoteTurn(time.Now())
 	}
 }
