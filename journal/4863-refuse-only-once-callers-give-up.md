@@ -8,8 +8,8 @@ so all ended late: 9 to 16% of the capacity was answered. With clients that hang
 
 **Each shard now has a gate for long scans, which is open until 16 of its callers have given up within a second** (`admission/gate.go`, `overload.go`).
 While it is closed, two scans a core run, each to its end. The rest wait in the order of their snapshots, so a statement's second page passes a new statement's first.
-A scan carries its statement's remaining time. It is refused at once if the queue's recent rate says that it would spend half of that waiting.
-A scan without a deadline is never refused, but lets newer ones pass once it has waited half as long as others did before they hung up.
+A scan carries its statement's remaining time. It is refused at once if the queue's recent rate says that it would spend a quarter of that waiting.
+A scan without a deadline is never refused, but lets newer ones pass once it has waited a quarter as long as others did before they hung up.
 
 | Option | Why not |
 |---|---|

@@ -198,5 +198,5 @@ func TestMethodNumbers(t *testing.T) {
 
 var (
 	importPath          = regexp.MustCompile(`ledgerline/(\w+/)*`)
-	endpointDeclaration = regexp.MustCompile(`^\w+\.New(Method|OneWay|Stream)\b`)
+	endpointDeclaration = regexp.MustCompile(`^(\w+\.New(Method|OneWay|Stream)|NewStream)\b`)
 )

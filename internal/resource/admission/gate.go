@@ -25,7 +25,7 @@ const (
 // that it is overloaded, only a few pieces run at once, and each runs to its end.
 //
 // The others wait in the order of their statements' snapshots, so that a statement which has begun goes before a new one.
-// One that cannot meet its deadline is refused. One that has no deadline is never refused, but once it has waited for half as
+// One that cannot meet its deadline is refused. One that has no deadline is never refused, but once it has waited for a quarter as
 // long as others did before they gave up, it lets the newer ones go first. The zero Gate is ready.
 type Gate struct {
 	closed atomic.Bool // the Congestion was overloaded when it was last asked

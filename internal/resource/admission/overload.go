@@ -12,7 +12,7 @@ import (
 //
 //   - Many callers have given up within a second. From then on, refusals count as that too.
 //   - It is moving. Behind a holder that is stuck nothing is wasted, and nobody can tell how long the wait will be.
-//   - At its recent rate, the caller would spend most of the time that it has left in the queue.
+//   - At its recent rate, the caller would spend much of the time that it has left in the queue.
 const (
 	// minGiveUps within giveUpPeriod begin an overload, which lasts until there has been none for overloadPeriod.
 	minGiveUps                   = 16
@@ -65,7 +65,7 @@ func (c *Congestion) Refuses(now time.Time, ahead int, left time.Duration) bool 
 }
 
 // longestWait returns how much of its time a caller may spend in an overloaded queue. The rest is for its work, and for the errors of the estimate.
-func longestWait(left time.Duration) time.Duration { return left / 2 }
+func longestWait(left time.Duration) time.Duration { return left / 4 }
 
 // TooLate returns the error of a statement that is refused for the queue of a "shard" or a "row". It has the code
 // of the timeout that it forestalls, which a routine's WHEN OTHERS does not catch.
