@@ -4,16 +4,14 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/resource/admission"
 )
 
-// NoteGiveUp records that a waiter's caller has given up. Only from then on is the lock's queue measured.
+// NoteGiveUp records that a waiter's caller has given up.
 func (t *Table[T]) NoteGiveUp(w *Waiter[T]) {
-	if w.lock.congestion == nil {
-		w.lock.congestion = new(admission.Congestion)
+	if w.lock.congestion != nil {
+		now := time.Now()
+		w.lock.congestion.NoteGiveUp(now, now.Sub(w.joined))
 	}
-	now := time.Now()
-	w.lock.congestion.NoteGiveUp(now, now.Sub(w.joined))
 }
 
 // Refuses reports whether a request that TryAcquire could not grant should fail at once, since the

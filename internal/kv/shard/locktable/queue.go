@@ -63,7 +63,7 @@ type queue[T comparable] struct {
 	batch   int  // how many at the front are a batch of pushed-down updates
 	txnNext bool // a transaction is served before the next batch, so that none starves
 
-	congestion *admission.Congestion // nil until a waiter has given up
+	congestion *admission.Congestion // nil until the queue has been long
 }
 
 // placeFor returns how many waiters are ahead of a transaction that first asked at some time.
@@ -79,6 +79,9 @@ func (q *queue[T]) placeFor(since base.Timestamp) int {
 func (q *queue[T]) join(w *Waiter[T]) time.Duration {
 	position := q.placeFor(w.Since)
 	q.waiters = slices.Insert(q.waiters, position, w)
+	if len(q.waiters) > shortQueue && q.congestion == nil {
+		q.congestion = new(admission.Congestion)
+	}
 	// The gateway of a pushed-down update holds a schema lease while it waits.
 	if w.PushedDown || w.MayDeadlock {
 		return waitTimeout
