@@ -21,4 +21,5 @@ Another process that takes the cores is told by the rate. At half of the peak no
 A hot row or tenant cannot be divided. Its shard is halved until it is an eighth of the mean width, three or four times, which at least takes the other keys away.
 
 **A wrong guess.** The first test read through a follower that reported no load. Its statements seemed to cost nothing, so the shard seemed to fit there, and it moved whole.
+The second failed now and then for the same reason, after a lull in its traffic: its load stayed behind when the shard moved. A real shard can move once or twice in that way before it splits.
 Tests: `TestOnlyAShardThatFitsNowhereIsSplit`, `TestAShardThatSaturatesItsLeaderSplits`. Both set the loads; a run on separate machines is still owed.
