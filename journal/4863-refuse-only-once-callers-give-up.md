@@ -1,4 +1,4 @@
-# An overloaded shard refuses work, but only once its callers give up
+# An overloaded shard or row refuses work, but only once its callers give up
 
 Status: current.
 Subject: Overload and memory.
@@ -19,7 +19,23 @@ A scan without a deadline is never refused, but lets newer ones pass once it has
 | Newest first, with no deadlines | A statement of several pages would lose at each page. |
 | Refuse with 53000 | A routine's `WHEN OTHERS` would catch that and go on, where PostgreSQL's timeout would have ended it. The refusal is 57014, as the timeout is. |
 
-SHARDFIGURES
+At three times the capacity, 68 and 73% of it are now answered (two runs, on a machine whose cores compilers kept busy). The aim was 80%.
+We did not measure where the rest goes. Each refused scan has been decoded, has compiled its filter, and has read its free keys.
+
+## A hot row
+
+Blocks that lock, read and update one row collapsed in the same way, to 0 to 8%: the lock went to a waiter that was about to give up.
+A lock's queue now has the same judge, and a request for a lock carries its remaining time. Behind a holder that is stuck nobody is refused, so such a wait still ends as in PostgreSQL.
+
+| The queue may take | It is measured from | Kept, over 12 s | In the seconds without a stall |
+|---|---|--:|--:|
+| Half of the time left | its first timeout | 28%, 30% | 48 to 61% |
+| A quarter | its first timeout | 38% | 50 to 62% |
+| A quarter | when it is long | 20% | not recorded |
+
+These are single runs on that busy machine, and its noise is larger than their differences. **The aim of 50% is missed.** The refusals work: after the onset hardly a statement timed out.
+But the holder makes three round trips through its client, and that client, one Python process, also sends every refused transaction's `BEGIN`, `SELECT` and `ROLLBACK`.
+It was 50 to 70% busy, and a holder's `UPDATE` took 2 to 3 ms in place of 0.8, and 50 to 100 ms whenever the client fell behind. Measuring from the first timeout was a mistake: a collapsed queue took three seconds for the 32 turns that give its rate.
 
 `TestAGateKeepsItsGoodputInAnOverload` offers statements of two pages in simulated time, with deadlines and with clients that hang up: over 90% is answered, and all within 2 s of the overload's end.
 
