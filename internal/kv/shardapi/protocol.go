@@ -152,6 +152,8 @@ type ReadRequest[Q any] struct {
 	WantsVote bool // see clock.Vote
 	// Advances has the leader read at its vote's Floor, if that is above At.
 	Advances bool
+	// TimeLeft, if not 0, is how long the statement of a scan has until its timeout. It is new in wire.V7.
+	TimeLeft time.Duration
 	one      [1]Q // most requests have no more, and decode in one allocation
 }
 
@@ -164,6 +166,9 @@ func (r *ReadRequest[Q]) Wire(c *wire.Codec) {
 	wire.Slice(c, &r.Questions, func(c *wire.Codec, q *Q) { any(q).(wire.Message).Wire(c) })
 	if c.Since(wire.V6, r.WantsVote || r.Advances) {
 		c.Flags(&r.WantsVote, &r.Advances)
+	}
+	if c.Since(wire.V7, r.TimeLeft != 0) {
+		wire.Int(c, &r.TimeLeft)
 	}
 }
 
@@ -315,6 +320,8 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
+	// TimeLeft, if not 0, is how long the statement has until its timeout. It is new in wire.V7.
+	TimeLeft time.Duration
 	// Interactive asks for the reply's Term.
 	Interactive bool
 	Tenure      Tenure
@@ -358,6 +365,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 		c.Bool(&r.Interactive)
 		r.Tenure.Wire(c)
 		c.Bool(&r.Confirm)
+	}
+	if c.Since(wire.V7, r.TimeLeft != 0) {
+		wire.Int(c, &r.TimeLeft)
 	}
 }
 
