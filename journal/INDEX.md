@@ -1088,6 +1088,7 @@ This page is generated. [README.md](README.md) says how.
 | [2181](2181-a-split-moves-files.md) | A split gives its children files | current. It changes how [420](420-split-by-copying-into-new-shards.md) copies the snapshot |
 | [2182](2182-an-edit-of-the-map-says-what-it-wrote.md) | An edit of the shard map says what it wrote, and a node starts from one key | current. It closes what [122](122-shard-map-tree.md) left |
 | [4640](4640-spread-a-nodes-heirs.md) | A failed node's shards go to several heirs | current |
+| [4865](4865-split-a-shard-that-fits-nowhere.md) | Split a shard whose load fits on no other node | current |
 
 ### Bugs that independent checks found
 
@@ -1229,6 +1230,7 @@ This page is generated. [README.md](README.md) says how.
 | [2311](2311-a-wide-commit-waits-for-a-compaction.md) | A wide commit waits for a compaction | current |
 | [4202](4202-contain-a-panic-by-where-it-arises.md) | Contain a panic by where it arises | current |
 | [4641](4641-a-breaker-for-each-shard.md) | A gateway refuses at once for a shard that is known to be down | current |
+| [4863](4863-refuse-only-once-callers-give-up.md) | An overloaded shard or row refuses work, but only once its callers give up | current |
 
 ### Bugs that independent checks found
 
@@ -1307,6 +1309,7 @@ This page is generated. [README.md](README.md) says how.
 | [2020](2020-count-statements-at-the-gateway.md) | Count statements at the gateway, with atomics | current |
 | [2022](2022-a-console-that-shows-only-what-it-knows.md) | A console that shows only what it knows | current |
 | [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
+| [4864](4864-ready-fails-only-for-a-nodes-own-fault.md) | `/ready` fails for a node's own fault, and for no other | current |
 
 ### Bugs that independent checks found
 
