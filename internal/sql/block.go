@@ -82,6 +82,7 @@ type blockState struct {
 	before      settings.Snapshot // what a rollback restores
 	savepoints  []savepoint
 	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
+	spills      *change.Spills                    // nil until txn spills: see spill.go
 	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
 	edits       []publicationEdit                 // those of detached that are about publications
 	channels    channelActions                    // of txn

@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -236,7 +237,9 @@ func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, e
 		}
 		return false, err
 	}
-	if l.autocommit {
+	if l.session.block.txn.IsSpilling() { // after which there is no retry
+		l.saved = nil
+	} else if l.autocommit {
 		l.save(row)
 	}
 	l.read++
@@ -274,7 +277,7 @@ func (l *copyLoader) annotate(err error, committed int64) error {
 	}
 	annotated := *pgerr.From(err)
 	// A transaction block checks many rows for duplicates at once, so the line of one is not known.
-	if l.onLine && (l.autocommit || !annotated.Code.IsDuplicate()) {
+	if l.onLine && (l.autocommit || !annotated.Code.IsDuplicate()) && !errors.As(err, new(table.BatchError)) {
 		annotated.Where = fmt.Sprintf("COPY %s, line %d", l.portal.target.plan.Copy.Table, l.reader.Line())
 	}
 	if committed > 0 {

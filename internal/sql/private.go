@@ -235,9 +235,13 @@ func (s *privateStatement) run(ctx context.Context, isJob bool) (command string,
 		return command, nil
 	}
 	txn := s.block.transaction(false)
-	if shared {
+	spilled := old != nil && s.schema.Spilled(old.ID)
+	switch {
+	case spilled:
+		err = s.alterSpilled(ctx, c, old)
+	case shared:
 		err = s.alterShared(ctx, c, old)
-	} else {
+	default:
 		err = txn.SetSchema(private)
 	}
 	if err == nil {
@@ -260,7 +264,7 @@ func (s *privateStatement) run(ctx context.Context, isJob bool) (command string,
 	if c.Fill != nil {
 		return s.fill(ctx, c.Fill, command)
 	}
-	if old != nil && !shared {
+	if old != nil && !shared && !spilled {
 		err = alterRows(ctx, txn, env, c.Alteration, func(at *table.Statement) error { return at.Alter(ctx, old, c.Alteration) })
 	}
 	return command, err
@@ -337,6 +341,8 @@ func (s *privateStatement) hasSharedRows(ctx context.Context, edit *catalog.Edit
 	schema := edit.Schema()
 	shared, _ := schema.Published().IndexByID(t.Primary().ID)
 	switch {
+	case schema.Spilled(t.ID):
+		return false, nil
 	case schema.MustBeEmpty(t.ID):
 	case shared == nil:
 		return false, nil
@@ -446,6 +452,9 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 		return err
 	}
 	schema, err := b.stagedSchema(ctx)
+	if err == nil {
+		err = schema.CheckSpills()
+	}
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ func (s *privateStatement) alterShared(ctx context.Context, c *ddl.Context, old 
 	}
 	a := c.Alteration
 	if a.Rewrites(old) || a.Fills(old) {
+		a.Target = a.Target.Clone() // the edit has the other, under its ids
 		c.Edit.Recopy(a.Target)
 	}
 	loads, err := s.routeLoads(ctx, old, a.Target)
@@ -178,7 +179,12 @@ func (s *Session) alterDirectly(ctx context.Context, edit *catalog.Edit, env *ex
 	if err != nil {
 		return err
 	}
-	return alterRows(ctx, b.txn, env, a, func(at *table.Statement) error {
+	return alterStored(ctx, b.txn, env, old, a, loads)
+}
+
+// alterStored is alterRows for a table with stored rows that nobody else can write.
+func alterStored(ctx context.Context, txn *table.Txn, env *expr.Env, old *catalog.Table, a *catalog.Alteration, loads []base.IndexID) error {
+	return alterRows(ctx, txn, env, a, func(at *table.Statement) error {
 		if err := at.AlterStored(ctx, old, a, loads); err != nil {
 			return err
 		}
@@ -324,6 +330,8 @@ func (b *txnBlock) releaseUndoneStages(ctx context.Context) {
 
 // releaseStages ends all the block's jobs. installed says that it has committed their work.
 func (b *txnBlock) releaseStages(installed bool) {
+	b.spills.Release()
+	b.spills = nil
 	if len(b.stages) > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()

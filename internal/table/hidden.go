@@ -131,6 +131,9 @@ func (t *Txn) isPublished(ctx context.Context, id catalog.TableID) (bool, error)
 func (t *Txn) TranscribeDDL(ctx context.Context) error {
 	h, chosen := &t.ddl.history, []catalog.TableID(nil)
 	choose := func(id catalog.TableID) error {
+		if t.ddl.schema.Spilled(id) { // the buffer lacks its rows, so the feed sends them from the table
+			return nil
+		}
 		published, err := t.isPublished(ctx, id)
 		if published && !slices.Contains(chosen, id) {
 			chosen = append(chosen, id)

@@ -1,10 +1,13 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
@@ -12,6 +15,7 @@ import (
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // No job can alter a table that a block has written, since it would not see the block's rows. But a block that
@@ -22,6 +26,12 @@ import (
 
 // These bound one transaction of a load, in all its indexes together.
 const loadBatchEntries, loadBatchBytes = 8192, 2 << 20
+
+// loadCommits is how many of a load's transactions may be under way.
+const loadCommits = 4
+
+// loadLockTimeout is for a lock that a batch meets. Only its own block or another batch can hold one.
+const loadLockTimeout = time.Minute
 
 // invertedWeight stands for the entries of a row in an inverted index.
 const invertedWeight = 32
@@ -45,18 +55,13 @@ func (s *Statement) AlterStored(ctx context.Context, old *catalog.Table, a *cata
 			return err
 		}
 	}
-	l := loader{block: s, target: target}
+	l := t.newLoader(ctx, s.schema, target, loads)
 	defer l.discard()
 	for _, id := range loads {
 		t.loading.note(id, s.start)
-		l.indexes = append(l.indexes, target.Index(id))
-		l.weight++
-		if target.Index(id).Inverted() {
-			l.weight += invertedWeight
-		}
 	}
 	if a.Rewrites(old) || len(loads)+len(a.Asserts) > 0 {
-		if err := l.visitStored(ctx, old, a); err != nil {
+		if err := l.visitStored(ctx, s, old, a); err != nil {
 			return ofExistingRows(err)
 		}
 		t.noteCopies(s.start)
@@ -100,93 +105,163 @@ func (l *loading) indexedBase(b *writeset.Buffer, w *writeset.Write, index *code
 	return w.Base
 }
 
-// A loader fills some indexes for a block's statement.
+// A loader fills some indexes for a block's statement. That gathers the next batch while earlier ones commit.
 type loader struct {
-	block   *Statement
+	txn     *Txn
+	schema  *catalog.Schema
 	target  *codec.Table
 	indexes []*codec.Index
 	weight  int  // of a row, in entries
 	batch   *Txn // nil if no row is waiting
+
+	commits contain.Group
+	ctx     context.Context // of the commits; it ends with the first that fails
+	cancel  context.CancelFunc
 }
 
-// visitStored converts, checks and loads each row that the block has not written, in its newest version.
-func (l *loader) visitStored(ctx context.Context, old *catalog.Table, a *catalog.Alteration) error {
-	s, err := l.block.txn.presentStatement(ctx)
+// newLoader returns a loader of some indexes of a target. It must end in discard.
+func (t *Txn) newLoader(ctx context.Context, schema *catalog.Schema, target *codec.Table, loads []base.IndexID) *loader {
+	l := &loader{txn: t, schema: schema, target: target}
+	ctx, l.cancel = context.WithCancel(ctx)
+	l.commits, l.ctx = contain.WithContext(ctx)
+	l.commits.SetLimit(loadCommits)
+	for _, id := range loads {
+		l.indexes = append(l.indexes, target.Index(id))
+		l.weight++
+		if target.Index(id).Inverted() {
+			l.weight += invertedWeight
+		}
+	}
+	return l
+}
+
+// eachStored visits each row of a table that the transaction has not written, in its newest version.
+func (t *Txn) eachStored(ctx context.Context, table *catalog.Table, visit func(*Statement, txn.Entry) error) error {
+	s, err := t.presentStatement(ctx)
 	if err != nil {
 		return err
 	}
 	defer s.reader.Rollback()
-	rows, err := s.Scan(&Scan{Table: old, Index: old.Primary(), Ranges: []Range{{}}, Whole: true})
+	rows, err := s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Whole: true})
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	source, rewrites := compileAltered(old, a), a.Rewrites(old)
-	scratch, row := make([]datum.Datum, len(a.Target.Columns)), make([]datum.Datum, len(a.Target.Columns))
 	for {
 		stored, err := rows.Next(ctx)
-		if err != nil {
-			return err
-		}
 		if stored == nil {
-			return l.flush(ctx)
-		}
-		e, mark := stored.Ref.entry, s.env().Held()
-		if e.Time == writeset.Uncommitted {
-			continue
-		}
-		err = s.convert(ctx, source, e.Value, scratch, row)
-		switch {
-		case err != nil:
-		case len(l.indexes) > 0:
-			err = l.add(ctx, e, row, rewrites)
-		case rewrites:
-			err = l.block.Insert(a.Target, row)
-		}
-		if err != nil {
 			return err
 		}
-		s.env().ReleaseTo(mark)
+		if e := stored.Ref.entry; e.Time != writeset.Uncommitted {
+			if err := visit(s, e); err != nil {
+				return err
+			}
+		}
 	}
 }
 
-// add loads a stored row, or the converted one if the table is rewritten.
-func (l *loader) add(ctx context.Context, stored txn.Entry, converted []datum.Datum, rewrites bool) (err error) {
-	if l.batch == nil {
-		l.batch = l.block.txn.db.Begin(txn.ReadCommitted, true)
-		l.batch.ddl, l.batch.loading.batchOf, l.batch.eval.env = &privateDDL{schema: l.block.schema}, l.indexes, l.block.env()
-		l.batch.open()
-	}
-	b := &l.batch.buffer
-	key, row := stored.Key, stored.Value
-	if rewrites {
-		key, row, err = b.Encode(l.batch.eval.env, l.target, converted, txn.Entry{}, len(converted))
-	} else {
-		key, row = b.Copy(key), b.Copy(row)
-	}
-	if err == nil {
-		err = b.Insert(b.Open(l.target), key, row)
-	}
-	if n := l.weight; err != nil || n*b.Len() < loadBatchEntries && n*b.Payload() < loadBatchBytes {
+// visitStored converts, checks and loads each row that the block has not written.
+func (l *loader) visitStored(ctx context.Context, block *Statement, old *catalog.Table, a *catalog.Alteration) error {
+	source, rewrites := compileAltered(old, a), a.Rewrites(old)
+	scratch, row := make([]datum.Datum, len(a.Target.Columns)), make([]datum.Datum, len(a.Target.Columns))
+	err := l.txn.eachStored(ctx, old, func(s *Statement, e txn.Entry) error {
+		defer s.env().ReleaseTo(s.env().Held())
+		switch err := s.convert(ctx, source, e.Value, scratch, row); {
+		case err != nil:
+			return err
+		case len(l.indexes) > 0 && rewrites:
+			return l.insert(s.env(), row)
+		case len(l.indexes) > 0:
+			return l.add(e.Key, e.Value)
+		case rewrites:
+			return block.Insert(a.Target, row)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	return l.flush(ctx)
+	return l.finish()
 }
 
-func (l *loader) flush(ctx context.Context) error {
+// buffer returns that of the next batch.
+func (l *loader) buffer() *writeset.Buffer {
 	if l.batch == nil {
+		l.batch = l.txn.db.Begin(txn.ReadCommitted, true)
+		l.batch.ddl, l.batch.loading.batchOf = &privateDDL{schema: l.schema}, l.indexes
+		if l.schema.Spilled(l.target.ID) {
+			l.batch.spills.tenure = l.txn.spills.tenure
+		}
+		l.batch.SetLockTimeout(loadLockTimeout)
+		l.batch.open()
+	}
+	return &l.batch.buffer
+}
+
+// add loads an encoded row.
+func (l *loader) add(key, row []byte) error {
+	return l.push(l.buffer().Copy(key), l.buffer().Copy(row))
+}
+
+// insert loads a row of the target.
+func (l *loader) insert(env *expr.Env, values []datum.Datum) error {
+	key, row, err := l.buffer().Encode(env, l.target, values, txn.Entry{}, len(values))
+	if err != nil {
+		return err
+	}
+	return l.push(key, row)
+}
+
+func (l *loader) push(key, row []byte) error {
+	b := l.buffer()
+	if err := b.Insert(b.Open(l.target), key, row); err != nil {
+		return err
+	}
+	n := l.weight
+	if n*b.Len() < loadBatchEntries && n*b.Payload() < loadBatchBytes && b.Charged() < b.MemoryLimit()/(4*loadCommits) && (b.Len() < 16 || !fault.On("table.spill-early")) {
 		return nil
 	}
-	defer l.discard()
-	fault.Reach("table.loading")
-	_, err := l.batch.Commit(ctx)
-	if pgerr.Is(err, pgerr.CompletionUnknown) { // the statement fails, and nobody will read its indexes
-		return pgerr.New(pgerr.SerializationFailure, "could not build the indexes of relation %q: %v", l.target.Name, err)
+	if l.flush(); l.ctx.Err() != nil {
+		return cmp.Or(l.commits.Wait(), context.Cause(l.ctx))
 	}
-	return err
+	return nil
+}
+
+// flush begins the commit of the waiting rows, once there is room for another.
+func (l *loader) flush() {
+	batch := l.batch
+	if batch == nil {
+		return
+	}
+	l.batch = nil
+	l.commits.Go(func() error {
+		defer batch.Rollback()
+		fault.Reach("table.loading")
+		_, err := batch.Commit(l.ctx)
+		if pgerr.Is(err, pgerr.CompletionUnknown) { // the statement fails, and nobody will read its indexes
+			err = pgerr.New(pgerr.SerializationFailure, "could not build the indexes of relation %q: %v", l.target.Name, err)
+		}
+		if err != nil {
+			return BatchError{err}
+		}
+		return nil
+	})
+}
+
+// A BatchError is that of a load's commit. It is about some earlier row than the one that its statement has come to.
+type BatchError struct{ error }
+
+func (e BatchError) Unwrap() error { return e.error }
+
+// finish waits until all rows are stored.
+func (l *loader) finish() error {
+	l.flush()
+	return l.commits.Wait()
 }
 
 func (l *loader) discard() {
+	l.cancel()
+	_ = l.commits.Wait() // the statement has failed, or has had this from finish
 	if l.batch != nil {
 		l.batch.Rollback()
 		l.batch = nil
@@ -198,7 +273,7 @@ func (d *derivation) addLoads() error {
 	rows := d.buffer.Tables()[0]
 	for _, index := range d.loading.batchOf {
 		// Once the catalog has lost the id, its keys are removed, and any later ones would stay for ever.
-		if t, _ := d.hold.Schema.IndexByID(index.ID); t == nil {
+		if t, _ := d.hold.Schema.IndexByID(index.ID); t == nil && d.spills.tenure == 0 {
 			return catalog.ErrConflict(rows.Name)
 		}
 		if index.Ranged() {
@@ -225,7 +300,7 @@ func (s *Statement) EndLoad(ctx context.Context, id catalog.TableID, loads []bas
 	if err != nil || len(loads) == 0 {
 		return err
 	}
-	edit, t := s.schema.EditPrivately(nil), s.schema.TableByID(id).Clone()
+	edit, t := s.txn.ddl.schema.EditPrivately(nil), s.txn.ddl.schema.TableByID(id).Clone()
 	for _, index := range loads {
 		t.ChangeIndex(index, func(ix *catalog.Index) { ix.ReadableAt = now.Latest })
 	}

@@ -279,6 +279,7 @@ func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit t
 	if err := t.buffer.ChargeLocks(locks); err != nil {
 		return nil, err
 	}
+	t.spills.noteLocks(locks)
 	locked, err := t.kv.LockWithin(ctx, locks, wait, limit)
 	if err != nil {
 		return nil, err

@@ -52,6 +52,9 @@ func (s *Statement) Use(id catalog.TableID, byName, writes bool) error {
 	if t.autocommit && !writes {
 		return nil
 	}
+	if err := s.checkNotSpilling(id); err != nil {
+		return err
+	}
 	now := published.MeaningOf(id, byName)
 	if now.Relation == nil {
 		return nil

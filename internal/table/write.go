@@ -14,18 +14,26 @@ import (
 
 // Insert adds a row. The caller has applied defaults, NOT NULL and CHECK.
 // Conflicts with committed rows are reported by Finish or by Commit.
-func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) error {
-	b := &s.txn.buffer
-	format := s.txn.db.compile(table)
-	t := s.openToWrite(format)
-	key, row, err := b.Encode(s.env(), format, values, txn.Entry{}, len(table.Columns))
-	if err != nil {
-		return err
+func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) (err error) {
+	if format := s.txn.db.compile(table); s.spill.spiller != nil {
+		err = s.insertOrSpill(format, values)
+	} else {
+		_, _, err = s.insert(format, values)
 	}
-	if err := b.Insert(t, key, row); err != nil || !s.Fires(table) {
+	if err != nil || !s.Fires(table) {
 		return err
 	}
 	return s.Triggers().AfterRow(Change{Table: table, Event: catalog.OnInsert, New: values})
+}
+
+// insert buffers a row. It returns its encoding even if the buffer refuses that.
+func (s *Statement) insert(format *codec.Table, values []datum.Datum) (key, row []byte, err error) {
+	b := &s.txn.buffer
+	t := s.openToWrite(format)
+	if key, row, err = b.Encode(s.env(), format, values, txn.Entry{}, len(format.Columns)); err != nil {
+		return nil, nil, err
+	}
+	return key, row, b.Insert(t, key, row)
 }
 
 // Update replaces a locked row. It reports false, and does nothing, if the
@@ -78,6 +86,9 @@ func (s *Statement) Finish(ctx context.Context) error {
 		return err
 	}
 	err := s.finishUpdates(ctx)
+	if err == nil && s.spill.loader != nil {
+		err = s.endSpill(ctx)
+	}
 	if err == nil && s.schema.HasForeignKeys() {
 		if err = s.checkOutlivedReferences(ctx); err == nil {
 			err = s.runActions(ctx, s.start)

@@ -77,6 +77,7 @@
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
+//   - table.spill-early: Its transactions count as half full at five rows, and its loads commit 16 rows at a time.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk.

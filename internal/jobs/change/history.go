@@ -51,6 +51,14 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 		}
 		records = append(records, r)
 	}
+	for _, id := range edit.Touched() {
+		if r := pending[id]; r.Needs&catalog.Spilled != 0 {
+			if r.Object = edit.BeforeSpill(id); r.Object != nil {
+				r.At, r.Checks = now, edit.Schema().ObjectByID(id).ChecksDigest()
+				records = append(records, r)
+			}
+		}
+	}
 	for _, old := range edit.LostKeys(p.schema) {
 		records = append(records, history.Record{At: now, Object: old, ReservedAt: pending[old.ID].ReservedAt, LostKeys: true})
 	}

@@ -3,6 +3,7 @@ package change
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -91,45 +92,72 @@ func (js *Jobs) gcRecords(ctx context.Context) ([]gcRecord, error) {
 	return records, nil
 }
 
-// Definitions returns what a split needs to know of the indexes. A definition goes from the job of a transaction, whose
-// rows may have committed already, to the catalog, and from there to a gcRecord. They are read in that order,
-// so none is missed.
+// Definitions returns what a split needs to know of the indexes. A definition goes from a spillRecord to the job of a
+// transaction, whose rows may have committed already, to the catalog, and from there to a gcRecord. They are read in that
+// order, so none is missed.
 func (js *Jobs) Definitions(ctx context.Context) (split.Definitions, error) {
-	all := split.Definitions{Others: map[base.IndexID]*catalog.Table{}}
-	add := func(t *catalog.Table) {
-		for i := 0; t != nil && i < len(t.Indexes); i++ {
-			all.Others[t.Indexes[i].ID] = t
-		}
-	}
-	active, err := js.Plane.Get(ctx, activePrefix, clientv3.WithPrefix())
+	others := map[base.IndexID]*catalog.Table{}
+	spills, err := js.spillRecords(ctx)
 	if err != nil {
 		return split.Definitions{}, err
+	}
+	for _, r := range spills {
+		addIndexes(others, r.Table)
+	}
+	if err := js.addCommitting(ctx, others); err != nil {
+		return split.Definitions{}, err
+	}
+	all, err := js.installedDefinitions(ctx, others)
+	return all.Definitions, err
+}
+
+func addIndexes(tables map[base.IndexID]*catalog.Table, t *catalog.Table) {
+	for i := 0; t != nil && i < len(t.Indexes); i++ {
+		tables[t.Indexes[i].ID] = t
+	}
+}
+
+// addCommitting adds the tables that the jobs of transactions with rows have yet to install.
+func (js *Jobs) addCommitting(ctx context.Context, tables map[base.IndexID]*catalog.Table) error {
+	active, err := js.Plane.Get(ctx, activePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
 	}
 	for _, kv := range active.Kvs {
 		j, err := decodeJob(kv.Value, kv.ModRevision)
 		if err != nil {
-			return split.Definitions{}, err
+			return err
 		}
 		for i := 0; j.Gate != 0 && i < len(j.Changes); i++ {
-			add(j.Changes[i].New)
+			addIndexes(tables, j.Changes[i].New)
 		}
 	}
+	return nil
+}
+
+// installed is what the catalog has, or has had.
+type installed struct {
+	split.Definitions
+	dropped []base.IndexID // and not yet removed
+}
+
+// installedDefinitions reads the catalog, and then adds the dropped indexes to others.
+func (js *Jobs) installedDefinitions(ctx context.Context, others map[base.IndexID]*catalog.Table) (all installed, err error) {
+	all.Others = others
 	if all.Schema, err = js.Leases.Newest(ctx); err != nil {
-		return split.Definitions{}, err
+		return installed{}, err
 	}
 	records, err := js.gcRecords(ctx)
-	if err != nil {
-		return split.Definitions{}, err
-	}
 	for _, d := range records {
+		all.dropped = append(all.dropped, d.Indexes...)
 		for _, t := range d.Tables {
-			add(t)
+			addIndexes(others, t)
 		}
 		for i := 0; d.ReadUntil == 0 && i < len(d.Indexes); i++ {
-			all.Others[d.Indexes[i]] = nil
+			others[d.Indexes[i]] = nil
 		}
 	}
-	return all, nil
+	return all, err
 }
 
 // lacksDefinitions reports whether a split has to wait until the indexes are removed.
@@ -144,7 +172,7 @@ func (o *owner) indexGC(ctx context.Context) {
 		if safePoint := o.Txns.SafePoint(); safePoint > trimmed && o.trimDefinitions(ctx, safePoint) == nil {
 			trimmed = safePoint
 		}
-		err := o.collectDue(ctx)
+		err := errors.Join(o.collectSpills(ctx), o.collectDue(ctx))
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not delete the keys of dropped indexes yet", "error", err)
 		}

@@ -86,6 +86,8 @@ func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog
 			send(completing, Update)
 		}
 	case needs&catalog.Transcribed != 0 && !p.selected.isBackup(): // it has come with its transaction
+	case needs&(catalog.Spilled|catalog.Emptied) == catalog.Spilled: // it had no rows
+		send(filling, Insert)
 	case old != nil && (operations == AllOperations || needs&catalog.Emptied != 0 && operations&Truncate != 0):
 		r.truncated = append(r.truncated, old)
 		send(filling, Insert)

@@ -52,7 +52,7 @@ func (s *Sequences) Forget(ids []SequenceID) {
 }
 
 // Needs says what the commit of a change to a table must do, besides installing its definition.
-type Needs uint8
+type Needs uint16
 
 // The needs. They are stored, so their values are fixed.
 const (
@@ -75,6 +75,9 @@ const (
 	Discarded
 	// Transcribed comes with a new primary index, and says that the commit's transcript tells the feed of that. Since wire.V7.
 	Transcribed
+	// Spilled comes with a new primary index, and says that the transaction has stored rows there before its commit (table/spill.go).
+	// Unless the table is also Emptied, it had none before. Since wire.V7.
+	Spilled
 )
 
 // IsPrivate reports whether s is a transaction's own.

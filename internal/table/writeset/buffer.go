@@ -12,7 +12,7 @@
 //  1. A write keeps its position until Truncate removes it.
 //  2. A row's writes form a chain, in which all but the last are superseded, and all have the base of the first.
 //  3. The payload is the sum of the keys and rows of the writes that are not superseded.
-//  4. Memory that is charged stays charged until Release.
+//  4. Memory that is charged stays charged until Release, unless Discard removes its writes.
 package writeset
 
 import (

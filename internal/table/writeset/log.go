@@ -40,6 +40,16 @@ func (l *writeLog) pop() Write {
 	return *l.at(l.len)
 }
 
+// shrink lets go of the writes that have been popped.
+func (l *writeLog) shrink() {
+	l.rest = slices.Delete(l.rest, min(l.len/logChunkWrites, len(l.rest)), len(l.rest))
+	if l.len < logChunkWrites {
+		clear(l.first[l.len:])
+	} else if l.len/logChunkWrites == len(l.rest) {
+		clear(l.rest[len(l.rest)-1][l.len%logChunkWrites:])
+	}
+}
+
 // A rowFinder knows where in a log each of a table's rows was last written.
 // Most loads bring their keys in order, and those need no map.
 type rowFinder struct {

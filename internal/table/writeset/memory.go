@@ -75,6 +75,24 @@ func (b *Buffer) ChargeAtLeast(bytes int64) error {
 	return b.Charge(int(bytes - b.charged))
 }
 
+// ChargeFor returns what so many inserted rows, with so many bytes in all, are charged.
+func ChargeFor(rows, bytes int) int64 { return int64(writeCopies*bytes + writeOverhead*rows) }
+
+// Charged returns the memory that the transaction holds.
+func (b *Buffer) Charged() int64 { return b.charged }
+
+// Discard removes the writes from a position on, which must be inserts that nothing refers to, and returns their memory.
+func (b *Buffer) Discard(from int) {
+	rows, bytes := b.writes.len-from, 0
+	for position := from; position < b.writes.len; position++ {
+		bytes += len(b.At(position).Key) + len(b.At(position).Row)
+	}
+	b.Truncate(from, len(b.lockedReads))
+	b.writes.shrink()
+	b.memory.Release(ChargeFor(rows, bytes))
+	b.charged -= ChargeFor(rows, bytes)
+}
+
 // MemoryLimit returns the node's memory for the uncommitted writes of all its transactions.
 func (b *Buffer) MemoryLimit() int64 { return b.memory.Limit() }
 

@@ -1,0 +1,293 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
+	"ledgerline/internal/value/datum"
+)
+
+// An INSERT or a COPY that would not fit its transaction spills, if all of its table's rows are the transaction's own.
+// The table gets new indexes in the transaction's private schema. Its rows so far, and the rest of the statement's, are
+// stored there in small commits (load.go). Nobody else knows those ids until the DDL's commit installs them.
+//
+// New ids are what keeps this simple:
+//
+//   - ROLLBACK TO brings back the former ids, with the buffered rows of earlier statements.
+//   - The statement's own scans, and open cursors, go on in the former indexes.
+//   - The transaction holds no lock there, for which its own small commits would wait.
+//
+// Later statements read and write the spilled rows as stored ones. A later insert adds its rows to the same
+// indexes if that loses none of the three, and otherwise copies the table again.
+//
+// The indexes are kept only while the node's tenure lasts (change/spill.go), so each commit checks that.
+
+// A Pressure says how much a statement needs to spill.
+type Pressure uint8
+
+const (
+	// Continuing is that of any insert into a table that has spilled before.
+	Continuing Pressure = iota + 1
+	// Crowded says that the transaction has used half of its room.
+	Crowded
+	// Heavy is Crowded, for a statement that has itself a good part in that.
+	Heavy
+	// Full is Heavy, when the transaction has no room for the next row.
+	Full
+)
+
+// A Spiller is the part of a spill that needs the session.
+type Spiller interface {
+	// BeginSpill returns the private schema under which a table's rows are to be stored, or nil if they cannot be.
+	// untouched says that the transaction has no locks in the table, and no buffered rows but the statement's.
+	BeginSpill(ctx context.Context, table *catalog.Table, pressure Pressure, untouched bool) (*catalog.Schema, error)
+	// EndSpill follows the last row. It must see to the table's foreign keys.
+	EndSpill(ctx context.Context, table catalog.TableID) error
+}
+
+// spills is what a transaction knows of its spills.
+type spills struct {
+	tenure     int64          // of the node at the first, or 0 before
+	running    *Statement     // the one that is spilling
+	locked     []base.IndexID // the indexes in which it has asked for locks since the first
+	entryBytes int            // an estimate for the buffered rows of the statements that may spill
+}
+
+// A spill is a statement's part in that.
+type spill struct {
+	spiller Spiller  // nil if it may not spill
+	asked   Pressure // the highest that the spiller has declined
+	loader  *loader  // nil unless it is spilling
+	renewed bool     // the loader's indexes are new
+
+	// These count what it has buffered. weighed is the part of bytes that entryBytes stands for.
+	rows, bytes, weighed, entryBytes int
+}
+
+// weighStep is how many bytes of rows one row's entries stand for.
+const weighStep = 8 << 10
+
+var errSpillLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the node was out of touch for so long that the transaction's rows were discarded")
+
+// MaySpill comes before a statement whose only write is to insert rows into one table.
+func (s *Statement) MaySpill(spiller Spiller) { s.spill.spiller = spiller }
+
+// IsSpilling reports whether the running statement's rows are being stored.
+func (t *Txn) IsSpilling() bool { return t.spills.running != nil }
+
+// NoteTenure comes before anything is recorded for a spill. It returns the tenure that the transaction must commit in.
+func (t *Txn) NoteTenure() int64 {
+	if t.spills.tenure == 0 {
+		t.spills.tenure = t.db.leases.Tenure()
+	}
+	return t.spills.tenure
+}
+
+// Knows reports whether ROLLBACK TO the savepoint would keep an index of the transaction's own.
+func (s Savepoint) Knows(index base.IndexID) bool {
+	if s.ddl == nil {
+		return false
+	}
+	_, known := s.ddl.schema.IndexByID(index)
+	return known != nil
+}
+
+// Defers reports whether the transaction checks a foreign key only at its commit.
+func (t *Txn) Defers(fk *catalog.ForeignKey) bool { return t.keyChecks.defers(fk) }
+
+// DefersUnique reports whether it does so for any of a table's unique constraints.
+func (t *Txn) DefersUnique(table *catalog.Table) bool {
+	return slices.ContainsFunc(t.db.compile(table).Secondary, t.keyChecks.defersUnique)
+}
+
+// insertOrSpill is Insert without its triggers, for a statement that may spill.
+func (s *Statement) insertOrSpill(format *codec.Table, values []datum.Datum) error {
+	p := &s.spill
+	if p.asked == 0 && s.schema.Spilled(format.ID) {
+		if err := s.beginSpill(format, Continuing); err != nil {
+			return err
+		}
+	}
+	if p.loader != nil {
+		return p.loader.insert(s.env(), values)
+	}
+	key, row, err := s.insert(format, values)
+	if pgerr.Is(err, pgerr.ProgramLimitExceeded) && row != nil || pgerr.Is(err, pgerr.OutOfMemory) {
+		p.bytes += len(key) + len(row)
+		pressure := Crowded
+		if s.isHeavy() {
+			pressure = Full
+		}
+		if failure := s.beginSpill(format, pressure); failure != nil {
+			return failure
+		} else if p.loader != nil {
+			return p.loader.insert(s.env(), values)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	p.rows, p.bytes = p.rows+1, p.bytes+len(key)+len(row)
+	if p.bytes-p.weighed < weighStep && !fault.On("table.spill-early") {
+		return nil
+	}
+	s.weigh(format, key, row)
+	switch {
+	case !s.txn.isCrowded():
+		return nil
+	case s.isHeavy():
+		return s.beginSpill(format, Heavy)
+	}
+	return s.beginSpill(format, Crowded)
+}
+
+// weigh estimates the entries of the rows since the last call from those of one row.
+func (s *Statement) weigh(format *codec.Table, key, row []byte) {
+	bytes, env := 0, s.env()
+	defer env.ReleaseTo(env.Held())
+	for _, index := range format.Secondary {
+		deriver := index.BorrowDeriver()
+		var entries []codec.Entry // none after an error, which is for the commit to report
+		if index.Inverted() {
+			entries, _ = deriver.Entries(env, key, row)
+		} else if e, ok, _ := deriver.Derive(env, key, row); ok {
+			entries = append(entries, e)
+		}
+		for _, e := range entries {
+			bytes += len(e.Key) + len(e.Value) + entryOverhead
+		}
+		deriver.Return()
+	}
+	p := &s.spill
+	bytes = bytes * (p.bytes - p.weighed) / (len(key) + len(row))
+	p.weighed, p.entryBytes, s.txn.spills.entryBytes = p.bytes, p.entryBytes+bytes, s.txn.spills.entryBytes+bytes
+}
+
+// share returns how much of a transaction's room some rows take, of which 1 is all.
+func (t *Txn) share(rows, bytes, entryBytes int, charged int64) float64 {
+	if fault.On("table.spill-early") {
+		return float64(rows) / 8
+	}
+	const rowOverhead = 24 // see txn.Charge
+	return max(float64(rows*rowOverhead+bytes+entryBytes)/writeset.MaxBytes, float64(max(charged, int64(entryBytes)))/float64(t.buffer.MemoryLimit()))
+}
+
+func (t *Txn) isCrowded() bool {
+	return t.share(t.buffer.Len(), t.buffer.Payload(), t.spills.entryBytes, t.buffer.Charged()) > 1./2
+}
+
+func (s *Statement) isHeavy() bool {
+	p := &s.spill
+	return s.txn.share(p.rows, p.bytes, p.entryBytes, writeset.ChargeFor(p.rows, p.bytes)) > 1./16
+}
+
+// beginSpill gives the statement a loader, unless its spiller declines.
+func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
+	t, p, ctx := s.txn, &s.spill, s.env().Context
+	if pressure <= p.asked {
+		return nil
+	}
+	p.asked = pressure
+	rows := t.buffer.Find(old)
+	isLocked := func(index *catalog.Index) bool { return slices.Contains(t.spills.locked, index.ID) }
+	isAlone := t.buffer.Len()-s.start == p.rows // or else a routine's writes lie among its rows, which then stay under the former ids
+	untouched := isAlone && (rows == nil || rows.Writes() == p.rows) && !slices.ContainsFunc(old.Indexes, isLocked)
+	schema, err := p.spiller.BeginSpill(ctx, old.Table, pressure, untouched)
+	if schema == nil {
+		return err
+	}
+	target := t.db.compile(schema.TableByID(old.ID))
+	p.loader, p.renewed = t.newLoader(ctx, schema, target, indexIDs(target.Table)), target.Primary.ID != old.Primary.ID
+	t.spills.running = s
+	if p.renewed && s.schema.Spilled(old.ID) {
+		if err := p.loader.copyStored(ctx, old.Table); err != nil {
+			return err
+		}
+	}
+	for w := range t.buffer.Outcome(rows) {
+		if w.Row == nil {
+			continue
+		}
+		if err := p.loader.add(w.Key, w.Row); err != nil {
+			return err
+		}
+	}
+	if isAlone {
+		t.buffer.Discard(s.start)
+		t.forgetWrites(s.start)
+		t.nesting.checked, t.spills.entryBytes = 0, t.spills.entryBytes-p.entryBytes
+	}
+	return t.SetSchema(schema)
+}
+
+func indexIDs(t *catalog.Table) (ids []base.IndexID) {
+	for _, index := range t.Indexes {
+		ids = append(ids, index.ID)
+	}
+	return ids
+}
+
+// copyStored loads the rows that an earlier statement has spilled, and that the transaction has not written since.
+func (l *loader) copyStored(ctx context.Context, old *catalog.Table) error {
+	return l.txn.eachStored(ctx, old, func(_ *Statement, e txn.Entry) error { return l.add(e.Key, e.Value) })
+}
+
+// endSpill waits until all the statement's rows are stored.
+func (s *Statement) endSpill(ctx context.Context) error {
+	l := s.spill.loader
+	err := l.finish()
+	s.txn.spills.stop()
+	if err == nil && s.spill.renewed {
+		err = s.EndLoad(ctx, l.target.ID, indexIDs(l.target.Table))
+	}
+	if err != nil {
+		return err
+	}
+	return s.spill.spiller.EndSpill(ctx, l.target.ID)
+}
+
+// stop ends the spill that is running, if any.
+func (p *spills) stop() {
+	if s := p.running; s != nil {
+		s.spill.loader.discard()
+		s.spill.loader, p.running = nil, nil
+	}
+}
+
+func (p *spills) noteLocks(locks []txn.Lock) {
+	for i := 0; i < len(locks) && p.tenure != 0; i++ {
+		if !slices.Contains(p.locked, locks[i].Index) {
+			p.locked = append(p.locked, locks[i].Index)
+		}
+	}
+}
+
+// checkTenure is called under the hold of an attempt.
+func (c *commit) checkTenure() error {
+	if c.spills.tenure != 0 && c.spills.tenure != c.db.leases.Tenure() {
+		return errSpillLost
+	}
+	return nil
+}
+
+// checkNotSpilling refuses a routine's use of the table that its caller is spilling. It would miss the rows on their way.
+func (s *Statement) checkNotSpilling(id catalog.TableID) error {
+	if running := s.txn.spills.running; running != nil && running != s && running.spill.loader.target.ID == id {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "a function or trigger cannot use relation %q while a statement fills it with so many rows", running.spill.loader.target.Name).
+			WithHint("%s", writeset.ErrTooLarge.Hint)
+	}
+	return nil
+}
+
+// errSpilledSinceSnapshot is for a transaction whose snapshot lacks its own rows.
+func errSpilledSinceSnapshot(table *catalog.Table) error {
+	return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction that keeps its snapshot cannot read relation %q after filling it with so many rows", table.Name).
+		WithHint("Commit first, or use READ COMMITTED.")
+}
