@@ -214,7 +214,13 @@ func (l *loader) insert(env *expr.Env, values []datum.Datum) error {
 
 func (l *loader) push(key, row []byte) error {
 	b := l.buffer()
-	if err := b.Insert(b.Open(l.target), key, row); err != nil {
+	err := b.Insert(b.Open(l.target), key, row)
+	if pgerr.Is(err, pgerr.OutOfMemory) && b.Len() > 0 { // a small batch always gets its memory
+		l.flush()
+		b = l.buffer()
+		err = b.Insert(b.Open(l.target), key, row)
+	}
+	if err != nil {
 		return err
 	}
 	n := l.weight

@@ -211,18 +211,22 @@ func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
 			return err
 		}
 	}
+	var kept []txn.Entry
 	for w := range t.buffer.Outcome(rows) {
-		if w.Row == nil {
-			continue
-		}
-		if err := p.loader.add(w.Key, w.Row); err != nil {
-			return err
+		if w.Row != nil {
+			kept = append(kept, w.Entry())
 		}
 	}
-	if isAlone {
+	if isAlone { // first, so that the loader has their memory
 		t.buffer.Discard(s.start)
 		t.forgetWrites(s.start)
 		t.nesting.checked, t.spills.entryBytes = 0, t.spills.entryBytes-p.entryBytes
+	}
+	for i, e := range kept {
+		if err := p.loader.add(e.Key, e.Value); err != nil {
+			return err
+		}
+		kept[i] = txn.Entry{}
 	}
 	return t.SetSchema(schema)
 }

@@ -1,0 +1,41 @@
+package feed
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestSpilledRowsArriveOnce(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	n.SetFault("table.spill-early", true)
+	prompt, late := subscribe(t, conn, "prompt", "FOR ALL TABLES"), subscribe(t, conn, "late", "FOR ALL TABLES")
+	prompt.start(n)
+	inserts := func(table string, first, last int) string {
+		var all []string
+		for id := first; id <= last; id++ {
+			all = append(all, fmt.Sprint("insert ", table, " ", id))
+		}
+		return strings.Join(all, ", ")
+	}
+	var all []string
+	for _, step := range [][2]string{
+		{"BEGIN; CREATE TABLE made (id int PRIMARY KEY); INSERT INTO made SELECT generate_series(1, 20)", ""},
+		{"DELETE FROM made WHERE id = 20; INSERT INTO made VALUES (20), (21); DELETE FROM made WHERE id = 21; COMMIT", inserts("made", 1, 20)},
+		{"CREATE TABLE empty (id int PRIMARY KEY)", ""},
+		{"INSERT INTO empty SELECT generate_series(1, 20)", inserts("empty", 1, 20)},
+		{"TRUNCATE made; INSERT INTO made SELECT generate_series(31, 50)", "truncate made, " + inserts("made", 31, 50)},
+	} {
+		conn.Do(step[0])
+		prompt.expect(n.Connect(), step[1])
+		if step[1] != "" {
+			all = append(all, step[1])
+		}
+	}
+	late.start(n)
+	late.expect(conn, strings.Join(all, ", "))
+	if hits := n.Point("table.loading").Hits(); hits != 6 {
+		t.Errorf("%d batches have spilled, want two for each statement", hits)
+	}
+}
