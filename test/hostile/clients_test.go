@@ -96,6 +96,7 @@ func TestAWriteIsRefusedBeforeItsEntriesFillTheNode(t *testing.T) {
 	cluster, conn := start(t, 1)
 	watchMemory(t, cluster)
 	conn.Do("BEGIN; CREATE TABLE covered (id int PRIMARY KEY, kind int, body text); " + list("CREATE INDEX ON covered ((kind + #)) INCLUDE (body)", "; ", 60) + "; COMMIT")
+	conn.Do("INSERT INTO covered VALUES (0)") // an empty table has no limit
 	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO covered SELECT n, n, repeat('x', 2000) FROM generate_series(1, 7000) n")
 	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO covered SELECT n, n FROM generate_series(1, 100000) n")
 	conn.Do("INSERT INTO covered SELECT n, n FROM generate_series(1, 1000) n")
