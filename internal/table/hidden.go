@@ -26,6 +26,7 @@ type ddlHistory struct {
 	truncations []truncation
 	copies      []writeRange      // the writes with which rewrites have copied rows
 	transcribed []catalog.TableID // see TranscribeDDL
+	wiped       []catalog.TableID // the tables that it has truncated after it wrote them
 }
 
 // An era is the writes to one primary index under a definition that the transaction has then changed or dropped.
@@ -64,6 +65,9 @@ func (h *ddlHistory) endEras(b *writeset.Buffer, before, after *catalog.Schema) 
 func (t *Txn) NoteTruncation(before *catalog.Schema, emptied []*catalog.Table) {
 	noted := truncation{position: t.buffer.Len()}
 	for _, table := range emptied {
+		if h := &t.ddl.history; t.HasWritten(table.ID) || before.Spilled(table.ID) {
+			h.wiped = append(slices.Clip(h.wiped), table.ID)
+		}
 		if !before.IsTemporary(table.Namespace) {
 			noted.tables = append(noted.tables, before.Excerpt(table))
 		}
@@ -129,6 +133,9 @@ func (t *Txn) isPublished(ctx context.Context, id catalog.TableID) (bool, error)
 // TranscribeDDL comes before the commit of DDL. It chooses which of the tables that this redefines get a transcript.
 // That cannot wait for an attempt, since the catalog's history must tell of it.
 func (t *Txn) TranscribeDDL(ctx context.Context) error {
+	if err := t.checkSpillsHideNothing(ctx); err != nil {
+		return err
+	}
 	h, chosen := &t.ddl.history, []catalog.TableID(nil)
 	choose := func(id catalog.TableID) error {
 		if t.ddl.schema.Spilled(id) { // the buffer lacks its rows, so the feed sends them from the table
@@ -162,6 +169,27 @@ func (t *Txn) TranscribeDDL(ctx context.Context) error {
 		}
 	}
 	h.transcribed = chosen
+	return nil
+}
+
+// checkSpillsHideNothing fails if a published table has spilled, and its outcome lacks one of the transaction's writes.
+func (t *Txn) checkSpillsHideNothing(ctx context.Context) error {
+	for _, id := range t.ddl.schema.Spills() {
+		hides := t.ddl.schema.TableByID(id) == nil || slices.Contains(t.ddl.history.wiped, id)
+		for position := 0; position < t.buffer.Len() && !hides; position++ {
+			w := t.buffer.At(position)
+			hides = w.Table.ID == id && t.buffer.Before(w) != nil
+		}
+		if !hides {
+			continue
+		}
+		if published, err := t.isPublished(ctx, id); err != nil {
+			return err
+		} else if published {
+			return pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large for the change feed: it fills a published table, and also changes or removes rows of it").
+				WithHint("Do the two in separate transactions.")
+		}
+	}
 	return nil
 }
 

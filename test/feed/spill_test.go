@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"ledgerline/internal/base/pgerr"
 )
 
 func TestSpilledRowsArriveOnce(t *testing.T) {
@@ -22,7 +24,7 @@ func TestSpilledRowsArriveOnce(t *testing.T) {
 	var all []string
 	for _, step := range [][2]string{
 		{"BEGIN; CREATE TABLE made (id int PRIMARY KEY); INSERT INTO made SELECT generate_series(1, 20)", ""},
-		{"DELETE FROM made WHERE id = 20; INSERT INTO made VALUES (20), (21); DELETE FROM made WHERE id = 21; COMMIT", inserts("made", 1, 20)},
+		{"INSERT INTO made VALUES (21); COMMIT", inserts("made", 1, 21)},
 		{"CREATE TABLE empty (id int PRIMARY KEY)", ""},
 		{"INSERT INTO empty SELECT generate_series(1, 20)", inserts("empty", 1, 20)},
 		{"TRUNCATE made; INSERT INTO made SELECT generate_series(31, 50)", "truncate made, " + inserts("made", 31, 50)},
@@ -35,7 +37,10 @@ func TestSpilledRowsArriveOnce(t *testing.T) {
 	}
 	late.start(n)
 	late.expect(conn, strings.Join(all, ", "))
-	if hits := n.Point("table.loading").Hits(); hits != 6 {
-		t.Errorf("%d batches have spilled, want two for each statement", hits)
+	if hits := n.Point("table.loading").Hits(); hits != 7 {
+		t.Errorf("%d batches have spilled, want one for each 16 rows of a statement", hits)
+	}
+	for _, hides := range []string{"DELETE FROM made WHERE id = 1", "TRUNCATE made", "DROP TABLE made"} {
+		conn.Fails(pgerr.ProgramLimitExceeded, "TRUNCATE made; INSERT INTO made SELECT generate_series(1, 20); "+hides)
 	}
 }

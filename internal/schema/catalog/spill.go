@@ -13,6 +13,11 @@ import (
 // Spilled reports whether the commit of a private schema has that need for a table.
 func (s *Schema) Spilled(id TableID) bool { return s.drafted[id]&Spilled != 0 }
 
+// Spills returns the tables for which it has.
+func (s *Schema) Spills() []TableID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.drafted)), func(id TableID) bool { return !s.Spilled(id) })
+}
+
 // HasOnlyOwnRows reports whether a private schema has made, emptied, refreshed or spilled a table.
 func (s *Schema) HasOnlyOwnRows(id TableID) bool {
 	old := s.Published().tables[id]
@@ -21,8 +26,8 @@ func (s *Schema) HasOnlyOwnRows(id TableID) bool {
 
 // CheckSpills fails if writes have been given up since a table of a private schema began to spill.
 func (s *Schema) CheckSpills() error {
-	for _, id := range slices.Sorted(maps.Keys(s.drafted)) {
-		if t := s.tables[id]; t != nil && s.Spilled(id) && s.Predates(t.Primary()) {
+	for _, id := range s.Spills() {
+		if t := s.tables[id]; t != nil && s.Predates(t.Primary()) {
 			return pgerr.New(pgerr.SerializationFailure, "relation %q may lack rows, because writes were given up while it was filled", t.Name)
 		}
 	}
