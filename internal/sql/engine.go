@@ -90,7 +90,7 @@ type Engine struct {
 // New returns an Engine. It has no goroutines of its own.
 func New(config Config) *Engine {
 	views, rules := config.Cluster.System(config.Sequences)
-	return &Engine{
+	e := &Engine{
 		Config:        config,
 		temporaries:   temporaries{ended: make(chan struct{}, 1)},
 		started:       time.Now(),
@@ -103,6 +103,10 @@ func New(config Config) *Engine {
 		preparedQuota: quota.New(config.SessionBytes),
 		schemaMemory:  newSchemaMemory(config.SchemaBytes),
 	}
+	if config.Jobs != nil {
+		config.Jobs.ServeBatches(e.runTurn)
+	}
+	return e
 }
 
 // A Client receives a session's results. Slices passed to it are valid only

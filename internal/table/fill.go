@@ -15,50 +15,34 @@ import (
 )
 
 // A batch of a fill holds its rows' locks for one commit, so it is kept small.
-const fillBatchRows, fillBatchBytes = 256, 256 << 10
+const fillBatchRows = 256
 
-// Fill gives the stored rows in a range of hashes the volatile defaults of their table's Alteration. Every
-// commit must be doing so already for the rows that it writes. Fill only writes the other rows
-// again as they are, in small transactions, so it can be repeated and run twice at once. It calls
-// step between batches with the number of rows that it has passed, and stops if that fails. It waits for
+// Fill gives the next stored rows in a range of hashes the volatile defaults of their table's Alteration, and returns
+// how far it has come. Every commit must be doing so already for the rows that it writes. Fill only writes the other rows
+// again as they are, in small transactions, so it can be repeated and run twice at once. It waits for
 // a locked row, for lockTimeout at most unless that is 0.
-func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.Range, lockTimeout time.Duration, step func(rows int) error) error {
-	reading := db.Begin(txn.ReadCommitted, false)
+func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.Range, from Cursor, lockTimeout time.Duration) (Cursor, error) {
+	reading := db.Begin(txn.ReadCommitted, true)
 	defer reading.Rollback()
 	s, err := reading.Statement(ctx)
 	if err != nil {
-		return err
+		return from, err
 	}
-	s.ScanOnly(hashes)
-	rows, err := s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Whole: true})
-	for more := err == nil; more; {
-		var keys []txn.Key
-		passed := 0
-		for size := 0; more && passed < fillBatchRows && size < fillBatchBytes; passed++ {
-			row, err := rows.Next(ctx)
-			if err != nil {
-				return err
-			}
-			if row == nil {
-				more = false
-				break
-			}
-			if e := row.Ref.entry; table.Alteration.Target.LacksDefaults(codec.RemainderOf(e.Value, 0, 0).Columns) {
-				key, err := db.locate(db.compile(table).Primary, slices.Clone(e.Key))
-				if err != nil {
-					return err
-				}
-				keys, size = append(keys, key), size+len(e.Value)
-			}
-		}
-		if err := db.fillBatch(ctx, table, keys, lockTimeout); err != nil {
-			return err
-		}
-		if err := step(passed); err != nil {
-			return err
+	page, err := s.readInOrder(ctx, txn.Scan{Index: table.Primary().ID, Start: from.Next, MaxEntries: fillBatchRows}, hashes)
+	var keys []txn.Key
+	for i := 0; i < len(page.Entries) && err == nil; i++ {
+		if e := page.Entries[i]; table.Alteration.Target.LacksDefaults(codec.RemainderOf(e.Value, 0, 0).Columns) {
+			keys = append(keys, txn.Key{})
+			keys[len(keys)-1], err = db.locate(db.compile(table).Primary, e.Key)
 		}
 	}
-	return err
+	if err == nil {
+		err = db.fillBatch(ctx, table, keys, lockTimeout)
+	}
+	if err != nil {
+		return from, err
+	}
+	return Cursor{Next: page.Resume, Done: page.Resume == nil, Counts: Counts{Passed: from.Passed + int64(len(page.Entries))}}, nil
 }
 
 // objectToDefault lets a row commit without a default that cannot be computed, and fails the table's Alteration

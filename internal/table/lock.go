@@ -248,6 +248,7 @@ func (l locker) acquire(ctx context.Context, keys []txn.Key, limit txn.ValueLimi
 			row.Key = keys[len(rows)].Bytes
 			if row.Skipped {
 				row.Time = skipped
+				l.batch.noteSkipped(row.Key)
 			}
 			rows, limit.Bytes = append(rows, row.Entry), limit.Bytes-len(row.Value)
 		}

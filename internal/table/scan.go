@@ -315,6 +315,9 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 	if s.dependent {
 		return ErrDependent
 	}
+	if s.batch != nil && scan.Lock != nil && scan.Table.Primary().ID == s.batch.Task.Primary {
+		return r.openBatch(s, scan)
+	}
 	p, err := s.choosePath(scan)
 	if err != nil {
 		return err

@@ -78,6 +78,7 @@
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.spill-early: Its transactions count as half full at five rows, and its loads commit 16 rows at a time.
+//   - bulk.small-batches: A batch of a bulk job takes at most four rows.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk.
@@ -212,6 +213,7 @@
 //   - sql.committing-ddl: A commit with DDL is about to submit its job.
 //   - sql.notifying: A transaction has committed, and is about to send its notifications.
 //   - change.commit.PHASE: The commit of a transaction's DDL is admitting, reserved, installing or retiring.
+//   - change.bulk, bulk.committing: A bulk job is about to take a step, or one of its batches to commit.
 //   - change.staged: A job has done a statement's work, and its block is about to go on.
 //   - table.loading: A block is about to store a batch of an index that it builds by itself.
 //   - split.delivered: A part of a split's snapshot has been offered to the replicas, and is yet to be logged.

@@ -8,12 +8,12 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
-	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table"
 	"ledgerline/internal/table/gate"
 	"ledgerline/internal/value/expr"
 )
@@ -33,9 +33,6 @@ import (
 //
 // A failure or a cancellation retires the hidden indexes, and with them the alteration. After an inconclusive
 // failure, a detached job keeps the alteration, and goes back to step 3.
-
-// maxFills is how many shards are filled at once.
-const maxFills = 8
 
 // alterState is what an ALTER TABLE has beside the states of its builds and its commit.
 type alterState struct {
@@ -382,18 +379,20 @@ func (r *run) alteredTable(ctx context.Context, j job) (*catalog.Table, error) {
 	return nil, errStale
 }
 
-// countRows returns a function that adds to the rows that the present step has visited. It waits while the job is paused.
-func (r *run) countRows(ctx context.Context, task string) func(rows int) error {
+// countRows returns a function that adds to the rows that the present step has visited, which are done at first. It waits while the job is paused.
+func (r *run) countRows(ctx context.Context, task string, done int64) func(rows int) error {
 	began := time.Now()
 	r.mu.Lock()
-	r.built = backfill.Progress{Phase: task, RowsTotal: r.job.Rows, SecondsLeft: -1}
+	r.built = backfill.Progress{Phase: task, RowsDone: done, RowsTotal: max(r.job.Rows, done), SecondsLeft: -1}
 	r.mu.Unlock()
 	return func(rows int) error {
 		r.mu.Lock()
 		p := &r.built
 		p.RowsDone += int64(rows)
 		p.RowsTotal = max(p.RowsTotal, p.RowsDone)
-		p.SecondsLeft = time.Since(began).Seconds() * float64(p.RowsTotal-p.RowsDone) / float64(max(p.RowsDone, 1))
+		if rows > 0 {
+			p.SecondsLeft = time.Since(began).Seconds() * float64(p.RowsTotal-p.RowsDone) / float64(p.RowsDone-done)
+		}
 		r.mu.Unlock()
 		for r.current().Paused && async.Sleep(ctx, reportInterval) {
 		}
@@ -407,24 +406,16 @@ func (r *run) fill(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
-	group, filling := contain.WithContext(ctx)
-	group.SetLimit(maxFills)
-	count := r.countRows(filling, "setting defaults")
+	var turns []Turn
 	layout := r.Txns.Layout()
 	for _, shard := range layout.Live() {
-		group.Go(func() error {
-			paced := r.Backfill.NewPacedWorker()
-			return r.Tables.Fill(filling, t, layout.Range(shard), j.LockTimeout, func(rows int) error {
-				fault.Reach("change.filling")
-				paced.Yield(r.current().FullPace)
-				return count(rows)
-			})
-		})
+		turns = append(turns, Turn{Task: table.Task{Hashes: layout.Range(shard)}, Fill: &fillTurn{Table: t.ID, Version: j.Version, LockTimeout: j.LockTimeout}})
 	}
-	if err := group.Wait(); pgerr.Is(err, pgerr.LockNotAvailable) && j.LockTimeout != 0 {
-		return r.fail(ctx, errLockTimeout)
+	err = r.runTasks(ctx, "setting defaults", turns, make([]int64, len(turns)))
+	if failure, ok := errors.AsType[taskFailure](err); ok {
+		return r.fail(ctx, failure.cause)
 	} else if err != nil {
-		return r.failForRows(ctx, err)
+		return err
 	}
 	now, err := r.Clock.Now()
 	if err != nil {
@@ -440,9 +431,13 @@ func (r *run) fill(ctx context.Context, j job) error {
 
 // failForRows fails the job if an error is the fault of the table's rows, or of an index. Any other is returned, so that the step is tried again.
 func (r *run) failForRows(ctx context.Context, err error) error {
-	cause, ok := errors.AsType[*pgerr.Error](err)
-	if ok && (cause.Code == pgerr.IndexCorrupted || slices.Contains([]string{"22", "23", "42", "54", "0A"}, string(cause.Code[:2]))) {
-		return r.fail(ctx, cause)
+	if isCausedByRows(err) {
+		return r.fail(ctx, pgerr.From(err))
 	}
 	return err
+}
+
+func isCausedByRows(err error) bool {
+	cause, ok := errors.AsType[*pgerr.Error](err)
+	return ok && (cause.Code == pgerr.IndexCorrupted || slices.Contains([]string{"22", "23", "42", "54", "0A"}, string(cause.Code[:2])))
 }

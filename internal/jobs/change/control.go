@@ -49,11 +49,11 @@ func (js *Jobs) Wait(ctx context.Context, id JobID) error {
 	}
 }
 
-// LockedIndex returns the primary index whose rows a job is now locking, to give them a volatile default.
+// LockedIndex returns the primary index whose rows a job is now locking, to change them or to give them a volatile default.
 // It returns 0 if there is none, or if that cannot be learned just now.
 func (js *Jobs) LockedIndex(ctx context.Context, id JobID) base.IndexID {
 	j, err := js.load(ctx, id)
-	if err != nil || j.Phase != filling {
+	if err != nil || j.Phase != filling && j.next() != stepBatches {
 		return 0
 	}
 	schema, err := js.Leases.Newest(ctx)

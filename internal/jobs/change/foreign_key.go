@@ -27,6 +27,9 @@ import (
 //
 // VALIDATE CONSTRAINT needs no gate, since a key that is NOT VALID already refuses writes.
 
+// maxKeyScans is how many shards are scanned for orphans at once.
+const maxKeyScans = 8
+
 // claimParents makes a transaction conflict with the job if it has changed one of the new keys' parents
 // without knowing of them. A key that is validated needs no protection of its parent at the end.
 func (j alterJob) claimParents(e *catalog.Edit, old *catalog.Table, a *catalog.Alteration) {
@@ -135,8 +138,8 @@ func (r *run) scanKey(ctx context.Context, t *catalog.Table, key base.IndexID) e
 	defer close(done)
 
 	group, scanning := contain.WithContext(ctx)
-	group.SetLimit(maxFills)
-	count := r.countRows(scanning, "validating a foreign key")
+	group.SetLimit(maxKeyScans)
+	count := r.countRows(scanning, "validating a foreign key", 0)
 	for _, id := range left {
 		group.Go(func() error {
 			fault.Reach("change.scanning-shard")

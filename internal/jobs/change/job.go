@@ -42,6 +42,7 @@ type job struct {
 	roleState
 	setvalState
 	reviseState
+	bulkState
 }
 
 // A header is what every kind of job has.

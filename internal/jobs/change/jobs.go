@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -61,12 +62,14 @@ type Jobs struct {
 	detached    bool          // see Detached
 	id          JobID         // see Numbered
 	holders     *sync.Map     // the set of this node's Stages and commits, by holder
+	runBatches  *atomic.Pointer[batchRunner]
 }
 
 // New returns a node's Jobs.
 func New(config Config) *Jobs {
-	js := &Jobs{Config: config, Router: routing.Router{Txns: config.Txns, Backfill: config.Backfill}, holders: new(sync.Map)}
+	js := &Jobs{Config: config, Router: routing.Router{Txns: config.Txns, Backfill: config.Backfill}, holders: new(sync.Map), runBatches: new(atomic.Pointer[batchRunner])}
 	holdsMethod.Handle(config.Transport, js.handleHolds)
+	turnMethod.Handle(config.Transport, js.handleTurn)
 	shardCommandMethod.Handle(config.Transport, js.handleShardCommand)
 	return js
 }

@@ -25,6 +25,7 @@ const (
 	noteLoss     kind = "note loss"
 	revise       kind = "revise"     // since wire.V6: see migrate.go
 	swapIndex    kind = "swap index" // likewise
+	bulk         kind = "bulk"       // since wire.V7
 )
 
 // The rules of a kind of job. They do no I/O, so the models check the shipped ones.
@@ -81,6 +82,8 @@ func (j *job) rules() rules {
 		return setvalJob{j.asBasic(), &j.setvalState}
 	case noteLoss:
 		return lossJob{j.asBasic()}
+	case bulk:
+		return bulkJob{j.asBasic(), &j.bulkState}
 	case revise:
 		return reviseJob{j.asBasic(), &j.reviseState}
 	}

@@ -62,7 +62,7 @@ func (js *Jobs) Run(ctx context.Context) {
 		ctx, resign := context.WithCancel(ctx)
 		o := &owner{Jobs: js, term: term, leaseTracker: js.Leases.Track(ctx), gcNow: make(chan struct{}, 1), runs: map[JobID]*run{}}
 		o.publisher = newPublisher(o)
-		for _, work := range []func(context.Context){o.watch, o.reread, o.report, o.indexGC, o.trimHistory, o.eraseParents, o.splitLargeShards, o.publisher.run} {
+		for _, work := range []func(context.Context){o.watch, o.reread, o.report, o.indexGC, o.trimHistory, o.eraseParents, o.splitLargeShards, o.expireRows, o.publisher.run} {
 			o.working.Go(func() { contain.Keep(ctx, work) })
 		}
 		o.serveWhileLeased(ctx)

@@ -35,7 +35,7 @@ func (d *driver) hash(ctx context.Context, id base.IndexID, key []byte) (hash ui
 	switch id {
 	case store.GateIndex:
 		return gate.Hash(key), true, nil
-	case store.ReferenceIndex, store.TranscriptIndex, store.TranscriptHeaderIndex:
+	case store.ReferenceIndex, store.TranscriptIndex, store.TranscriptHeaderIndex, store.CursorIndex:
 		return table.HashOfMark(key), true, nil
 	}
 	index, met := d.indexes[id]

@@ -46,6 +46,9 @@ type Table struct {
 	// FullIdentity makes the change feed give the whole of a row that is updated or deleted. It is set only since wire.V6.
 	FullIdentity bool `json:",omitzero"`
 
+	// Expiry is nil unless its rows expire. It is set only since wire.V7, and is never changed in place.
+	Expiry *Expiry `json:",omitzero"`
+
 	// Revision counts the transactions that have changed the object or come to depend on it.
 	Revision   uint64      `json:",omitzero"`
 	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE

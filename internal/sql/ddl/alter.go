@@ -142,7 +142,7 @@ func (a *alterer) apply(command *pg.AlterTableCmd) error {
 		}
 		return a.transfer(a.table, owner)
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
-		return checkStorageAdvice(command.Def.GetList().Items)
+		return a.setTableOptions(a.table, command.Def.GetList().Items, command.Subtype == pg.AlterTableType_AT_ResetRelOptions)
 	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression,
 		pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions:
 		return a.onColumn(command, func(int, *pg.AlterTableCmd) error { return nil }) // they only tune PostgreSQL
@@ -287,7 +287,7 @@ func (a *alterer) validateConstraint(name string) error {
 func (a *alterer) finish() error {
 	t := a.table
 	a.altered = append(a.altered, t.ID)
-	if err := cmp.Or(a.settlePrimaryKey(), a.checkRetypedKeys()); err != nil {
+	if err := cmp.Or(a.settlePrimaryKey(), a.checkRetypedKeys(), t.CheckExpiry()); err != nil {
 		return err
 	}
 	alteration := &catalog.Alteration{Target: t, Conversions: a.conversions}

@@ -22,9 +22,9 @@ func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err er
 	if materialized {
 		command = "CREATE MATERIALIZED VIEW"
 	}
-	err = checkTable(&pg.CreateStmt{
-		Relation: into.Rel, Oncommit: into.OnCommit, Tablespacename: into.TableSpaceName, AccessMethod: into.AccessMethod, Options: into.Options,
-	})
+	err = cmp.Or(checkStorageAdvice(into.Options), checkTable(&pg.CreateStmt{
+		Relation: into.Rel, Oncommit: into.OnCommit, Tablespacename: into.TableSpaceName, AccessMethod: into.AccessMethod,
+	}))
 	switch {
 	case err != nil:
 		return "", err

@@ -77,6 +77,9 @@ func (c *Context) Table(s *pg.CreateStmt, name catalog.Name) (*catalog.Table, *c
 			}
 		}
 	}
+	if err := c.setTableOptions(b.table, s.Options, false); err != nil {
+		return nil, nil, err
+	}
 	err := b.addDeferred()
 	return b.table, b.primaryKey, err
 }
@@ -103,7 +106,7 @@ func checkTable(s *pg.CreateStmt) error {
 	case s.Tablespacename != "", s.AccessMethod != "" && s.AccessMethod != "heap":
 		return pgerr.Unsupported("a tablespace or table access method")
 	}
-	return checkStorageAdvice(s.Options)
+	return nil
 }
 
 func checkStorageAdvice(options []*pg.Node) error {

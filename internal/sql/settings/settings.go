@@ -103,6 +103,17 @@ func (v *Values) Get(name string) (string, error) {
 	return value, nil
 }
 
+// Portable returns the settings on which a statement's meaning may depend, as the parameters of a startup message.
+func (v *Values) Portable() map[string]string {
+	params := map[string]string{"database": v.Planner.Path.Database}
+	for name, value := range v.text {
+		if isCustom(name) || slices.Contains([]string{"timezone", "search_path", "datestyle", "intervalstyle", "bytea_output", "default_text_search_config"}, name) {
+			params[name] = value
+		}
+	}
+	return params
+}
+
 // maxSettingBytes bounds the names and values of one session's settings.
 const maxSettingBytes = 128 << 10
 

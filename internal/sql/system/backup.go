@@ -464,6 +464,13 @@ func (d *definitions) addOwnersAndComments(schema *catalog.Schema) {
 		if t.FullIdentity {
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s REPLICA IDENTITY FULL", schema.Qualified(t.FullName())))
 		}
+		if t.Expiry != nil { // a restore must not delete the rows that it was made for
+			var options []string
+			for _, option := range t.ExpiryOptions() {
+				options = append(options, option[0]+" = "+expr.QuoteLiteral(option[1]))
+			}
+			statements = append(statements, fmt.Sprintf("ALTER TABLE %s SET (%s, ttl_paused)", schema.Qualified(t.FullName()), strings.Join(options, ", ")))
+		}
 		if len(statements) > 0 && t.Routine == nil {
 			d.add("option", t.FullName(), "%s", strings.Join(statements, ";\n"))
 		}

@@ -114,6 +114,10 @@ func (c Cluster) jobFunctions() []*expr.Func {
 			id, err := c.Jobs.SplitShards(env.Context, int(args.At(0).Int()))
 			return integer(id), err
 		}, datum.Int4),
+		volatileFunction("ledgerline.run_in_batches", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			id, err := sessionOf(env).RunInBatches(env.Context, args.At(0).Text())
+			return integer(id), err
+		}, datum.Text),
 		volatileFunction("ledgerline.set_pace", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return datum.NewBool(true), c.Jobs.SetPace(env.Context, jobID(args.At(0)), args.At(1).Text())
 		}, datum.Int8, datum.Text),

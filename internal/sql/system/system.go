@@ -76,6 +76,7 @@ type Session interface {
 	NoteEffect() // which no rollback undoes
 	Statement() *table.Statement
 	CopyAsOf(ctx context.Context, source string, at base.Timestamp, target string) (rows int64, err error)
+	RunInBatches(ctx context.Context, text string) (change.JobID, error)
 	LastCommit() base.Timestamp // 0 if there was none
 	Set(name, value string, local bool) error
 	Reset(name string, local bool) error

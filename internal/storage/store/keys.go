@@ -26,6 +26,9 @@ const (
 	TranscriptHeaderIndex
 )
 
+// CursorIndex holds the cursors of bulk jobs (package table). Each key begins with the hash that picks its shard. It is in use since wire.V7.
+const CursorIndex = TranscriptHeaderIndex + 1
+
 const (
 	versionKind = 'v'
 

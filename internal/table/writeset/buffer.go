@@ -290,7 +290,7 @@ const MaxBytes = 64 << 20
 
 // ErrTooLarge refuses a transaction that passes MaxBytes.
 var ErrTooLarge = pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: it may write at most %d MB", MaxBytes>>20).
-	WithHint("Commit in smaller pieces. For COPY, set ledgerline.copy_batch_rows.")
+	WithHint("Run a large UPDATE or DELETE with ledgerline.run_in_batches(). For a COPY into a table that has rows, set ledgerline.copy_batch_rows.")
 
 // Truncate goes back to so many writes and locked reads. The memory stays charged: the
 // arena cannot give it back.

@@ -29,6 +29,13 @@ func (r *relation) options() any {
 	if r.kind == viewKind && r.table != nil && r.table.View.Barrier {
 		return []string{"security_barrier=true"}
 	}
+	if r.kind == tableKind && r.table != nil && r.table.Expiry != nil {
+		var options []string
+		for _, option := range r.table.ExpiryOptions() {
+			options = append(options, option[0]+"="+option[1])
+		}
+		return options
+	}
 	return nil
 }
 

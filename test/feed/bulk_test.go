@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,5 +43,25 @@ func TestSpilledRowsArriveOnce(t *testing.T) {
 	}
 	for _, hides := range []string{"DELETE FROM made WHERE id = 1", "TRUNCATE made", "DROP TABLE made"} {
 		conn.Fails(pgerr.ProgramLimitExceeded, "TRUNCATE made; INSERT INTO made SELECT generate_series(1, 20); "+hides)
+	}
+}
+
+func TestABulkJobsWritesArriveOnce(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	n.SetFault("bulk.small-batches", true)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT g, 0 FROM generate_series(1, 50) g")
+	c := subscribe(t, conn, "p", "FOR ALL TABLES")
+	c.start(n)
+	conn.Do("SELECT ledgerline.wait_job(ledgerline.run_in_batches('UPDATE t SET n = n + 1'))")
+	var got []string
+	c.catchUp(conn, func(changes []change) {
+		for _, x := range changes {
+			got = append(got, x.after)
+		}
+	})
+	slices.Sort(got)
+	if want := conn.Rows("SELECT id, 1 FROM t ORDER BY id || '|'"); !slices.Equal(got, want) {
+		t.Errorf("got  %v\nwant %v", got, want)
 	}
 }

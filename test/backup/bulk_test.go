@@ -35,3 +35,16 @@ func TestAnIncrementHasSpilledRowsFromTheirCommitOn(t *testing.T) {
 		t.Errorf("before the commit the table has %d rows", got)
 	}
 }
+
+func TestARestoreLeavesExpiryPaused(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
+	conn.Do("CREATE TABLE t (day date) WITH (ttl_column = day, ttl = '1 day', ttl_interval = '1 minute')")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t")
+	must(backup.Restore(t.Context(), chain))
+	if got := conn.Text("SELECT array_to_string(reloptions, ', ') FROM pg_class WHERE relname = 't'"); got != "ttl_column=day, ttl=1 day, ttl_interval=00:01:00, ttl_paused=true" {
+		t.Errorf("the table has the options %s", got)
+	}
+}

@@ -1,0 +1,80 @@
+package change
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/schema/catalog"
+)
+
+// Rows expire through bulk jobs, which the owner begins: one as soon as it learns of a table's policy, and then one in
+// each interval. It remembers the last only in memory, so a new owner begins one early. Such a job runs as the table's
+// owner, since it may fire that user's triggers. It passes over a row that cannot be deleted.
+
+// maxExpiryJobs leaves the queue of jobs to the clients.
+const maxExpiryJobs = 8
+
+// An expiryRun is the last job that an owner has begun for a table.
+type expiryRun struct {
+	condition string
+	began     time.Time
+}
+
+// expireRows begins the jobs that are due, until ctx ends.
+func (o *owner) expireRows(ctx context.Context) {
+	var schema *catalog.Schema
+	var tables []*catalog.Table
+	last := map[catalog.TableID]expiryRun{}
+	for async.Sleep(ctx, gcInterval) {
+		if latest := o.Leases.Latest(); latest != schema {
+			kept := map[catalog.TableID]expiryRun{}
+			schema, tables = latest, latest.ExpiringTables()
+			for _, t := range tables {
+				kept[t.ID] = last[t.ID]
+			}
+			last = kept
+		}
+		running := o.expiring()
+		for _, t := range tables {
+			run := expiryRun{t.ExpiredCondition(), time.Now()}
+			isDue := last[t.ID].condition != run.condition || time.Since(last[t.ID].began) >= t.Expiry.Period()
+			if !isDue || running[t.ID] || len(running) >= maxExpiryJobs {
+				continue
+			}
+			if err := o.beginExpiry(ctx, schema, t); err != nil {
+				slog.Warn("could not begin to delete expired rows yet", "table", t.Name, "error", err)
+				continue
+			}
+			last[t.ID], running[t.ID] = run, true
+		}
+	}
+}
+
+// expiring returns the tables whose expired rows a job is deleting.
+func (o *owner) expiring() map[catalog.TableID]bool {
+	tables := map[catalog.TableID]bool{}
+	o.findRun(func(r *run) bool {
+		if j := r.current(); j.Expiry != "" {
+			tables[j.Table] = true
+		}
+		return false
+	})
+	return tables
+}
+
+func (o *owner) beginExpiry(ctx context.Context, schema *catalog.Schema, t *catalog.Table) error {
+	now, err := o.Clock.Now()
+	if err != nil {
+		return err
+	}
+	role, condition := schema.OwnerOf(t), t.ExpiredCondition()
+	_, err = o.recordBulk(ctx, &Statement{
+		Text: fmt.Sprintf("DELETE FROM %s WHERE %s", schema.Qualified(t.FullName()), condition),
+		User: role.Name, UserID: role.ID, Now: o.Clock.RecentTimeline(ctx).TimeAt(now.Earliest),
+		Settings: map[string]string{"database": schema.HomeOf(t).Database, "timezone": "UTC"},
+	}, t, condition)
+	return err
+}
