@@ -25,6 +25,15 @@ import (
 //   - Staged: a job does it, beside the writers, and the block holds that job until it ends (catalog/staging.go).
 //   - Directly: the block keeps the writers out, and does it itself (table/load.go). That is for a table whose
 //     rows it has written, and for whatever else a job could not see.
+//
+// These rare cases follow from that, and from how a job treats the rows:
+//
+//   - A block of DDL alone also takes its locks for a foreign key with a table that it rewrites, and for a volatile
+//     default after a savepoint or a snapshot. A column with such a default that was rolled back counts toward the limit on columns.
+//   - Above READ COMMITTED, if a block uses a table that it has rewritten since its snapshot, all the rows count toward its size.
+//   - A block that has altered a table as an empty one may get 40001 if another transaction inserts into it.
+//   - A row meets a new check on now() if it does so at the time of the change, or when it is written or scanned.
+//   - A constant default is converted from what was written, or from its value if an earlier release or a restore has set it.
 
 // releaseTimeout is how long the end of a block waits for its jobs. They end all the same, and a later change to their tables waits for that.
 const releaseTimeout = 3 * time.Second

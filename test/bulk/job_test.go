@@ -104,7 +104,7 @@ func TestABulkJobWaitsForALockedRowAloneAndCanBeSteered(t *testing.T) {
 }
 
 // The paused node has a batch in hand. When it wakes, others have done that batch and ended the job.
-func TestABulkJobChangesEachRowOnceThroughASplitACrashAndAPause(t *testing.T) {
+func TestABulkJobChangesEachRowOnceThroughASplitAPauseAndACrash(t *testing.T) {
 	t.Parallel()
 	c := startBatching(t, 3)
 	conn, points := c.Node(1).Connect(), c.Points("bulk.committing")
@@ -118,32 +118,38 @@ func TestABulkJobChangesEachRowOnceThroughASplitACrashAndAPause(t *testing.T) {
 		}
 		return held
 	}
+	releaseOthers := func(victim *testcluster.Node) {
+		for _, n := range c.Nodes {
+			if n != victim {
+				n.Point("bulk.committing").Release()
+			}
+		}
+	}
 	points.Hold()
 	job := conn.Int(begin, "UPDATE t SET n = n + 1")
 	victim := holder()
 	conn.Do(wait, conn.Int("SELECT ledgerline.split_shards(3)"))
-
-	afterPrepare := victim.Point("txn.after-prepare") // its batch has committed, and nobody has been told
-	afterPrepare.KillNode()
-	victim.Point("bulk.committing").Release()
-	victim.AwaitExit()
-	victim.Start()
-	victim.AwaitServing()
-
-	victim = holder()
 	victim.Pause()
-	other := c.Node(victim.ID%3 + 1)
-	for _, n := range c.Nodes {
-		if n != victim {
-			n.Point("bulk.committing").Release()
-		}
-	}
-	conn = other.Connect()
-	conn.Do(wait, job)
+	releaseOthers(victim)
+	c.Node(victim.ID%3+1).Connect().Do(wait, job)
 	victim.Resume()
 	victim.Point("bulk.committing").Release()
 	victim.AwaitServing()
-	expect(t, victim.Connect(), "SELECT n, count(*) FROM (SELECT n FROM t FOR UPDATE) locked GROUP BY n", "1|200")
+	conn = victim.Connect()
+	expect(t, conn, "SELECT n, count(*) FROM (SELECT n FROM t FOR UPDATE) locked GROUP BY n", "1|200")
+
+	points.Hold()
+	job = conn.Int(begin, "UPDATE t SET n = n + 1")
+	victim = holder()
+	killed := victim.Point("txn.after-prepare") // its batch has committed, and nobody has been told
+	killed.Hold()
+	victim.Point("bulk.committing").Release()
+	killed.AwaitHeld()
+	victim.Kill()
+	releaseOthers(victim)
+	conn = c.Node(victim.ID%3 + 1).Connect()
+	conn.Do(wait, job)
+	expect(t, conn, "SELECT n, count(*) FROM t GROUP BY n", "2|200")
 	expect(t, conn, "SELECT * FROM ledgerline.check_index('by_n')", "200|0|0")
 	expect(t, conn, fmt.Sprint("SELECT split_part(profile, ',', 1) FROM ledgerline.jobs WHERE id = ", job), "200 rows changed")
 }

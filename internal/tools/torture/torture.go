@@ -49,7 +49,7 @@ type Config struct {
 	WaitTimeout time.Duration // for each thing that must happen once the faults are over
 
 	Light, Skew, HotRow, MoreSQL, Migrations, ForeignKeys, Moves, Fleet, Rolling bool // see Variants
-	Ranged, Inverted, Splits, Locks, TableLocks, Grown                           bool // likewise
+	Ranged, Inverted, Splits, Locks, TableLocks, Grown, Bulk                     bool // likewise
 
 	DSNs []string // if set, an external cluster, and no faults are injected; otherwise:
 
@@ -253,6 +253,9 @@ func (r *run) clusterOptions(plan *Plan) supervisor.Options {
 	if r.Seed%2 == 1 && r.Scenario == nil {
 		switches = append([]string{"change.eager-catch-up"}, switches...)
 	}
+	if r.Bulk {
+		switches = append([]string{"table.spill-early", "bulk.small-batches"}, switches...)
+	}
 	flags := []string{"--lease", plan.Lease.String(), "--retention", retention.String(), "--memory", "1GB"}
 	if r.Moves || r.Fleet {
 		flags = append(flags, "--dead-after", "1s")
@@ -274,7 +277,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, disrupt f
 		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), WaitTimeout: cmp.Or(r.WaitTimeout, defaultWaitTimeout),
 		Light: r.Light, Ranged: r.Ranged, Inverted: r.Inverted, Skew: r.Skew, HotRow: r.HotRow, Numbered: local != nil, Recorder: r.recorder,
 		Slowdown: r.simulation.Slowdown, Blind: r.Simulation != nil || r.MoreSQL, MoreSQL: r.MoreSQL, Migrations: r.Migrations, ForeignKeys: r.ForeignKeys, Rereads: r.Splits,
-		Locks: r.Locks, TableLocks: r.TableLocks,
+		Locks: r.Locks, TableLocks: r.TableLocks, Bulk: r.Bulk,
 	})
 	if err != nil {
 		return err

@@ -36,6 +36,7 @@ func (c *Config) Variants() []Variant {
 		{"table-locks", "also LOCK TABLE, and blocks with DDL that move or copy the rows of a table under writes", &c.TableLocks, []string{client.TableLocked, client.MixedBlock}},
 		{"ranged", "primary keys and indexes are routed by range, and audits read their first and last entries", &c.Ranged, []string{client.RangedAudit}},
 		{"inverted", "about half of the indexes are inverted, on arrays, JSON, trigrams and lexemes", &c.Inverted, []string{client.InvertedAudit}},
+		{"bulk", "also a table that is filled with rows that spill, and then changed by a bulk job", &c.Bulk, []string{client.Refilled, client.BulkDone}},
 		{"moves", "keep draining and undraining nodes, and replace those that are down for seconds", &c.Moves, []string{mapEdit}},
 		{"fleet", "as --moves, and nodes also join, are removed, stay away, are lost for good or transfer leadership for load", &c.Fleet, []string{mapEdit, operator.Joined}},
 		{"grown", "the cluster grows from one node or two; an old disk may be from any stage of that, and after a kill of all the nodes start in any order", &c.Grown, []string{operator.Grown}},

@@ -132,7 +132,7 @@ func (d *design) add(names []string) {
 		}
 	}
 	if d.upgrade { // so that the first faults meet the switch to the time quorum
-		d.Inverted = false // the earlier version would refuse them
+		d.Inverted, d.Bulk = false, false // the earlier version would refuse them
 		d.Rolling, d.Simulation.SkipCalm, d.Simulation.Failovers = true, true, 0
 	}
 	if d.Grown { // which excludes those

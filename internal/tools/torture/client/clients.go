@@ -38,6 +38,7 @@ type Config struct {
 	ForeignKeys bool          // see foreignkeys.go
 	Locks       bool          // see locks.go
 	TableLocks  bool          // see tablelocks.go
+	Bulk        bool          // see bulk.go
 	Ranged      bool          // see ranged.go
 	Inverted    bool          // see inverted.go
 	Rereads     bool          // one client keeps reading snapshots that are seconds old
@@ -204,6 +205,9 @@ func (c *Clients) Start(ctx context.Context) {
 				c.newSession(random).claimCounters(ctx, mutexGroup, groups)
 			})
 		}
+	}
+	if c.Bulk {
+		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).runBulk(ctx) })
 	}
 	if c.TableLocks {
 		c.startPostOffice(start)

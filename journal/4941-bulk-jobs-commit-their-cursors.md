@@ -1,0 +1,35 @@
+# A bulk job's batch is the whole statement on one page of rows, and commits its cursor
+
+Status: current.
+Subject: Transactions, isolation and locks.
+
+## The problem
+
+An `UPDATE` or `DELETE` of a million rows got 54000. Batches from a client took 3 to 13 times as long as PostgreSQL's one
+statement, raised the traffic's p99 tenfold, and could not make `n = n + 1` happen once. Nothing could expire rows. The fill of
+a volatile default ran on the owner alone.
+
+## The decision
+
+A job has a task for each shard. The owner has each run on its leader's node, in turns of 300 ms (`change/tasks.go`). A batch
+is the user's statement in a session of the node's own, whose scan gives only the task's next page (`table/batch.go`).
+Its commit replaces the task's cursor, which lies on the same shard, and expects the version that it began from.
+
+| Question | Options | Choice |
+|---|---|---|
+| How is a batch limited? | The design scanned for keys, and then ran the statement with `key = ANY(...)`. That reads each row twice, and cannot name a hidden row id. | Replace the source of the plan's locking scan. One read, one call for locks and a commit, all on one node. |
+| Exactly once | Demand idempotence, as Spanner's partitioned DML does; or keep the cursor in etcd, which cannot commit with the rows. | The cursor is a key in the batch's commit. |
+| A worker that outlives its job | If a missing cursor meant "begin", it would do the task again. | Only the owner makes cursors. It ends them before it reports the job as ended, so a cancelled job's count is exact. |
+| A row that moves to a later key | The design visited whatever lies ahead of the cursor, so such a row was changed twice. | Pass over rows that are new under their key since the job began. Rows already carry that time. |
+| A locked row | Waiting with other rows locked would make clients wait for a third party. | Lock with `SKIP LOCKED`, end the batch before the first that is skipped, and wait for that one alone. |
+| Turns, or one call for a task | One call needs its own protocol for progress, pause and moved leaders. | Turns. The owner makes about 13 calls a second for each node. |
+
+A default's fill uses the same tasks and turns. It can be repeated, so it stores no cursor.
+
+Expiry is such a `DELETE` with a fixed `now()`. Each commit compares the table's policy under its schema lease, so no row
+is deleted after `RESET` has returned. A bare number is refused as a `ttl`, since it would mean seconds.
+
+## What it does not do
+
+A job reads the primary index, whatever its condition, though only within the condition's range of keys. So expiry scans
+its table once in each interval, on the leaders. Statement-level triggers fire for each batch.
