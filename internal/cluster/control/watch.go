@@ -25,6 +25,7 @@ type Change struct {
 	Value    []byte
 	Revision int64
 	Version  int64 // how often the key has been written since it was made
+	Created  int64 // the revision that made the key
 	Deleted  bool
 }
 
@@ -46,6 +47,21 @@ func (p *Plane) Watch(ctx context.Context, prefix string, apply func(Update)) {
 	}
 }
 
+// Signal calls wake whenever something under a prefix may have changed, until ctx ends. The first call comes once it
+// would notice any further change. It is for short waits: if anything at all is written between Watch's
+// read and its stream, etcd serves that stream only at its next catch-up, up to 100 ms later.
+func (p *Plane) Signal(ctx context.Context, prefix string, wake func()) {
+	for {
+		p.follow(ctx, prefix, fromNow, func(Update) { wake() })
+		if !async.Sleep(ctx, Jitter(p.ScaleInterval(retryInterval))) {
+			return
+		}
+	}
+}
+
+// fromNow has follow begin at its member's present revision, with an empty Update.
+const fromNow = -1
+
 // load applies the whole state, and returns its revision, or 0 on failure.
 func (p *Plane) load(ctx context.Context, prefix string, apply func(Update)) int64 {
 	reply, err := p.Get(ctx, prefix, clientv3.WithPrefix())
@@ -54,7 +70,7 @@ func (p *Plane) load(ctx context.Context, prefix string, apply func(Update)) int
 	}
 	update := Update{Reset: true, Revision: reply.Header.Revision}
 	for _, kv := range reply.Kvs {
-		update.Changes = append(update.Changes, Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version})
+		update.Changes = append(update.Changes, Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version, Created: kv.CreateRevision})
 	}
 	apply(update)
 	return update.Revision
@@ -90,9 +106,9 @@ func (p *Plane) follow(ctx context.Context, prefix string, revision int64, apply
 			}
 			revision = kv.ModRevision
 			changes = append(changes, Change{Key: strings.TrimPrefix(string(kv.Key), keyPrefix), Value: kv.Value,
-				Revision: revision, Version: kv.Version, Deleted: event.Type == mvccpb.DELETE})
+				Revision: revision, Version: kv.Version, Created: kv.CreateRevision, Deleted: event.Type == mvccpb.DELETE})
 		}
-		if len(changes) > 0 {
+		if len(changes) > 0 || revision == fromNow {
 			apply(Update{Revision: revision, Changes: changes})
 		}
 	}
