@@ -214,7 +214,7 @@ func TestIfNotExistsDoesNotWaitForAJobThatWaitsForItsLocks(t *testing.T) {
 	block.Do("SET statement_timeout = '1min'")
 	block.Do("BEGIN")
 	block.Do("SELECT count(*) FROM (SELECT * FROM orders LIMIT 1 FOR UPDATE) AS locked")
-	filling := f.hold("change.filling")
+	filling := f.holdAnywhere("change.filling")
 	altered := f.owner.Connect().Go("ALTER TABLE orders ADD number serial CONSTRAINT by_number UNIQUE")
 	filling.AwaitHeld()
 	filling.Release()
