@@ -155,7 +155,8 @@ func checkBulk(p *plan.Plan) error {
 
 // runTurn runs a task's batches for a while.
 func (e *Engine) runTurn(ctx context.Context, turn *change.Turn) (result change.TurnResult, err error) {
-	if result.Cursor, err = e.Tables.ReadCursor(ctx, &turn.Task); err != nil || result.Done {
+	result.Cursor, err = e.Tables.ReadCursor(ctx, &turn.Task)
+	if err != nil || result.Done {
 		return result, err
 	}
 	r, err := e.openBulk(ctx, turn.Statement)
@@ -227,8 +228,12 @@ func (r *bulkRunner) runBatches(ctx context.Context, turn *change.Turn, result *
 // runBatch runs and commits a batch, and returns about how many bytes it has written.
 func (r *bulkRunner) runBatch(ctx context.Context, batch *table.Batch) (bytes int, err error) {
 	var p Portal
-	defer p.close()
-	defer r.finishCall(&err)
+	defer func() {
+		p.close()
+		_ = r.block.rollback(nil) // which does nothing after a commit
+		r.variables.giveBack()
+		r.calls.used.forget()
+	}()
 	r.block.enter()
 	r.block.began, r.began, r.running = r.now, r.now, append(r.running[:0], &p)
 	p.bind(r.statement, nil, nil)

@@ -87,7 +87,8 @@ type batchSource struct {
 func (c *batchSource) next(ctx context.Context, limit int) (_ []txn.Entry, err error) {
 	if !c.read {
 		c.read, c.wide.txn = true, c.statement.txn
-		if c.rows, err = c.choose(ctx); err == nil && len(c.rows) > 0 {
+		c.rows, err = c.choose(ctx)
+		if err == nil && len(c.rows) > 0 {
 			c.rows, err = c.lock(ctx, c.rows)
 		}
 		if err != nil {
@@ -124,7 +125,8 @@ func (c *batchSource) choose(ctx context.Context) ([]txn.Entry, error) {
 	for _, e := range page.Entries {
 		ok := !b.Task.isNew(e)
 		if ok && (rest != nil || p.Lock.Residual != nil) {
-			if ok, err = matches(s.env(), p.index, rest, e, row); ok {
+			ok, err = matches(s.env(), p.index, rest, e, row)
+			if ok {
 				ok, err = p.Lock.Residual.holds(row)
 			}
 		}

@@ -227,7 +227,8 @@ func (l *loader) push(key, row []byte) error {
 	if n*b.Len() < loadBatchEntries && n*b.Payload() < loadBatchBytes && b.Charged() < b.MemoryLimit()/(4*loadCommits) && (b.Len() < 16 || !fault.On("table.spill-early")) {
 		return nil
 	}
-	if l.flush(); l.ctx.Err() != nil {
+	l.flush()
+	if l.ctx.Err() != nil {
 		return cmp.Or(l.commits.Wait(), context.Cause(l.ctx))
 	}
 	return nil

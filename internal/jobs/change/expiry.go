@@ -66,6 +66,9 @@ func (o *owner) expiring() map[catalog.TableID]bool {
 }
 
 func (o *owner) beginExpiry(ctx context.Context, schema *catalog.Schema, t *catalog.Table) error {
+	if err := o.Leases.AwaitEverywhere(ctx, schema.Version); err != nil { // a node that had another policy would end the job
+		return err
+	}
 	now, err := o.Clock.Now()
 	if err != nil {
 		return err

@@ -54,11 +54,13 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 		records = append(records, r)
 	}
 	for _, id := range edit.Touched() {
-		if r := pending[id]; r.Needs&catalog.Spilled != 0 {
-			if r.Object = edit.BeforeSpill(id); r.Object != nil {
-				r.At, r.Checks = now, edit.Schema().ObjectByID(id).ChecksDigest()
-				records = append(records, r)
-			}
+		r := pending[id]
+		if r.Needs&catalog.Spilled == 0 {
+			continue
+		}
+		if empty := edit.BeforeSpill(id); empty != nil {
+			r.At, r.Object, r.Checks = now, empty, edit.Schema().ObjectByID(id).ChecksDigest()
+			records = append(records, r)
 		}
 	}
 	for _, old := range edit.LostKeys(p.schema) {

@@ -211,7 +211,8 @@ func (t *taskRunner) slotsOf(node base.NodeID) chan struct{} {
 func (t *taskRunner) noteDelay(task hashspace.Range, why string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.delayed[task] = why; why == "" {
+	t.delayed[task] = why
+	if why == "" {
 		delete(t.delayed, task)
 	}
 }

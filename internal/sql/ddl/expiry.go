@@ -50,8 +50,9 @@ func (c *Context) setTableOptions(t *catalog.Table, options []*pg.Node, reset bo
 func setExpiryOption(t *catalog.Table, e *catalog.Expiry, option *pg.DefElem, reset bool) (err error) {
 	switch option.Defname {
 	case "ttl_column":
-		found := false
-		if e.Slot, found = t.Column(optionText(option)); !found && !reset {
+		var found bool
+		e.Slot, found = t.Column(optionText(option))
+		if !found && !reset {
 			return pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", optionText(option), t.Name)
 		}
 	case "ttl":

@@ -34,7 +34,8 @@ func (s *session) runBulk(ctx context.Context) {
 	c := bulkClient{s, fmt.Sprintf("torture%d_bulk", s.Seed)}
 	create := "CREATE TABLE IF NOT EXISTS " + c.table + " (id int PRIMARY KEY, round bigint, n int, touched int, UNIQUE (n, id))"
 	for created := false; s.rest(ctx, upTo(s.random, bulkGap/4)); {
-		if created = created || c.try(create); created {
+		created = created || c.try(create)
+		if created {
 			c.runRound(ctx, s.tokens.Add(1))
 		}
 	}
@@ -49,18 +50,21 @@ func (c bulkClient) try(sql string) bool {
 
 func (c bulkClient) runRound(ctx context.Context, round int64) {
 	filled := c.try(fmt.Sprintf("TRUNCATE %[1]s; INSERT INTO %[1]s SELECT g, %d, 0, 0 FROM generate_series(1, %d) g", c.table, round, bulkRows))
-	if c.check(round, false); !filled {
+	c.check(round, false)
+	if !filled {
 		return
 	}
 	c.Recorder.Count(Refilled, 1)
 	job, err := c.ask(fmt.Sprintf("SELECT ledgerline.run_in_batches('UPDATE %s SET n = n + 1 WHERE round = %d')", c.table, round))
-	if c.expect(err, "run_in_batches"); err != nil {
+	c.expect(err, "run_in_batches")
+	if err != nil {
 		return
 	}
 	for c.rest(ctx, upTo(c.random, bulkGap/20)) {
 		c.try(fmt.Sprintf("UPDATE %s SET touched = touched + 1 WHERE id = %d", c.table, 1+c.random.IntN(bulkRows)))
 		status, err := c.ask("SELECT status, error FROM ledgerline.jobs WHERE id = " + job[0][0])
-		switch c.expect(err, "ledgerline.jobs"); {
+		c.expect(err, "ledgerline.jobs")
+		switch {
 		case len(status) == 0 || status[0][0] == "running":
 			continue
 		case status[0][0] != "done" && !strings.Contains(status[0][1], tableReplaced):
