@@ -64,6 +64,7 @@ type spills struct {
 type spill struct {
 	spiller Spiller  // nil if it may not spill
 	asked   Pressure // the highest that the spiller has declined
+	due     Pressure // to ask with before the next row
 	loader  *loader  // nil unless it is spilling
 	renewed bool     // the loader's indexes are new
 
@@ -111,9 +112,10 @@ func (t *Txn) DefersUnique(table *catalog.Table) bool {
 func (s *Statement) insertOrSpill(format *codec.Table, values []datum.Datum) error {
 	p := &s.spill
 	if p.asked == 0 && s.schema.Spilled(format.ID) {
-		if err := s.beginSpill(format, Continuing); err != nil {
-			return err
-		}
+		p.due = Continuing
+	}
+	if err := s.beginSpill(format, p.due); err != nil {
+		return err
 	}
 	if p.loader != nil {
 		return p.loader.insert(s.env(), values)
@@ -139,11 +141,11 @@ func (s *Statement) insertOrSpill(format *codec.Table, values []datum.Datum) err
 		return nil
 	}
 	s.weigh(format, key, row)
-	switch {
-	case !s.txn.isCrowded():
+	if !s.txn.isCrowded() {
 		return nil
-	case s.isHeavy():
-		return s.beginSpill(format, Heavy)
+	}
+	if s.isHeavy() { // which may take locks, and so waits for a further row: one wide row alone fits
+		p.due = Heavy
 	}
 	return s.beginSpill(format, Crowded)
 }
@@ -190,10 +192,11 @@ func (s *Statement) isHeavy() bool {
 
 // beginSpill gives the statement a loader, unless its spiller declines.
 func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
-	t, p, ctx := s.txn, &s.spill, s.env().Context
-	if pressure <= p.asked {
+	t, p := s.txn, &s.spill
+	if pressure <= p.asked || p.loader != nil {
 		return nil
 	}
+	ctx := s.env().Context
 	p.asked = pressure
 	rows := t.buffer.Find(old)
 	isLocked := func(index *catalog.Index) bool { return slices.Contains(t.spills.locked, index.ID) }
