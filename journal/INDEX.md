@@ -141,6 +141,7 @@ This page is generated. [README.md](README.md) says how.
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
 | [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
 | [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
+| [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 
 ### Bugs that independent checks found
 
@@ -600,6 +601,7 @@ This page is generated. [README.md](README.md) says how.
 | [2042](2042-a-pattern-carries-its-collation.md) | A pattern carries its collation | current |
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
+| [4742](4742-skip-an-offset-without-its-rows.md) | Skip an OFFSET without its rows | current |
 
 ### Bugs that independent checks found
 
@@ -713,6 +715,7 @@ This page is generated. [README.md](README.md) says how.
 | [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | current |
 | [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
+| [4741](4741-a-function-that-only-computes.md) | A volatile function that only computes keeps a write's batches | current |
 
 ### Bugs that independent checks found
 
@@ -1197,6 +1200,7 @@ This page is generated. [README.md](README.md) says how.
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and eleven things that did not lower it | current |
 
 ## Overload and memory
 
@@ -1436,3 +1440,5 @@ This page is generated. [README.md](README.md) says how.
 | [3203](3203-what-the-second-batch-of-fixes-cost.md) | What the fixes from 335c6a24 to 9f16402e cost the main job | current |
 | [3389](3389-what-the-rounds-fixes-cost.md) | What the fixes from 5bde22ab to 91fec8d8 cost the main job | current |
 | [4620](4620-what-the-fixes-cost-the-main-job.md) | The fixes of wrong answers show no cost to the main job | current |
+| [4900](4900-pool-the-runs-and-judge-with-controls.md) | Pool a series' runs, and judge them beside controls | current. It replaces the rule of [0](000-the-main-job.md) for *unharmed* |
+| [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | current |
