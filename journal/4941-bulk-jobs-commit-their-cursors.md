@@ -29,6 +29,13 @@ A default's fill uses the same tasks and turns. It can be repeated, so it stores
 Expiry is such a `DELETE` with a fixed `now()`. Each commit compares the table's policy under its schema lease, so no row
 is deleted after `RESET` has returned. A bare number is refused as a `ttl`, since it would mean seconds.
 
+## What an independent check found
+
+The first version lost rows in three ways. A temporary table that hid a permanent one had the job empty the permanent one.
+A job began although a later statement failed its transaction. And a `timestamp` that was written in Los Angeles looked eight
+hours old. Now such a session is refused, a job waits for the commit, and a column without a zone gets the margin of the latest zone.
+A stable function that read the table saw earlier batches, and is refused too.
+
 ## What it does not do
 
 A job reads the primary index, whatever its condition, though only within the condition's range of keys. So expiry scans

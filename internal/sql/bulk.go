@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
@@ -35,7 +36,8 @@ const (
 	batchLockTimeout = "1s"
 )
 
-// RunInBatches implements system.Session. In a block that began with BEGIN, the job begins with the commit.
+// RunInBatches implements system.Session. The job begins with the commit, unless the call is in the client's own
+// statement and the transaction ends with that. It can then be awaited in the same statement.
 func (v *variables) RunInBatches(ctx context.Context, text string) (id change.JobID, err error) {
 	s, b := v.session, v.block
 	if err := b.checkWritable("run_in_batches()"); err != nil {
@@ -43,6 +45,9 @@ func (v *variables) RunInBatches(ctx context.Context, text string) (id change.Jo
 	}
 	if b.txn.WroteSince(table.Savepoint{}) { // the job would not see those changes, and might wait for their locks
 		return 0, pgerr.New(pgerr.ActiveTransaction, "a bulk job cannot share a transaction with other changes").WithHint("Commit them first.")
+	}
+	if err := checkNothingShadowed(v.Schema(), v.Path()); err != nil {
+		return 0, err
 	}
 	job := &change.Statement{Text: text, User: v.user.Name, UserID: v.user.ID, Unverified: v.user.Unverified, Settings: s.settings.Portable(), Now: s.TransactionTime()}
 	runner, err := s.engine.openBulk(ctx, job)
@@ -54,7 +59,7 @@ func (v *variables) RunInBatches(ctx context.Context, text string) (id change.Jo
 	submit := func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
 		return jobs.RunInBatches(ctx, job, target)
 	}
-	if b.kind != explicit {
+	if b.kind == implicit && len(s.running) == 1 && s.running[0].last {
 		return submit(ctx, s.jobs().Detached())
 	}
 	err = b.postpone(ctx, schemaChange{jobs: s.jobs().Detached(), notices: s.notices, detach: true, submits: []submitFunc{submit}}, func(numbered change.JobID) error {
@@ -62,6 +67,22 @@ func (v *variables) RunInBatches(ctx context.Context, text string) (id change.Jo
 		return nil
 	})
 	return id, err
+}
+
+// checkNothingShadowed fails if a name that means a temporary object to the session would mean another to a job.
+// The job's functions may use any name.
+func checkNothingShadowed(schema *catalog.Schema, path catalog.Path) error {
+	if path.Temporary == "" {
+		return nil
+	}
+	temporary := schema.Namespace(path, path.Temporary)
+	path.Temporary = ""
+	for _, t := range schema.Objects() {
+		if temporary != nil && t.Namespace == temporary.ID && schema.Has(schema.FindParts(path, []string{t.Name})) {
+			return pgerr.Unsupported("a bulk job, while the temporary %q hides another object of that name,", t.Name).WithHint("A job cannot see temporary tables.")
+		}
+	}
+	return nil
 }
 
 // A bulkRunner is a session that has a job's statement. It has no temporary tables, and sends nothing to any client.

@@ -21,7 +21,7 @@ func (s *Session) setConstraints(ctx context.Context, statement *pg.ConstraintsS
 		return err
 	}
 	if len(statement.Constraints) == 0 {
-		return s.block.transaction(false).SetConstraints(ctx, nil, statement.Deferred)
+		return s.block.setConstraints(ctx, nil, statement.Deferred)
 	}
 	var constraints []table.Deferrable
 	for _, item := range statement.Constraints {
@@ -45,7 +45,7 @@ func (s *Session) setConstraints(ctx context.Context, statement *pg.ConstraintsS
 	if constraints == nil {
 		return nil
 	}
-	return s.block.transaction(false).SetConstraints(ctx, constraints, statement.Deferred)
+	return s.block.setConstraints(ctx, constraints, statement.Deferred)
 }
 
 // constraintsNamed returns the deferrable constraints of that name, in some tables, and whether there is another.

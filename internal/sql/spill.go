@@ -164,6 +164,26 @@ func (s spiller) EndSpill(ctx context.Context, id catalog.TableID) error {
 	return s.chargeSchemas()
 }
 
+// setConstraints is table.Txn.SetConstraints, and also validates the spilled tables for the keys that become immediate.
+func (b *txnBlock) setConstraints(ctx context.Context, constraints []table.Deferrable, deferred bool) error {
+	txn := b.transaction(false)
+	var wereDeferred []catalog.Reference
+	if txn.HasDDL() {
+		for _, id := range txn.PrivateSchema().Spills() {
+			if t := txn.PrivateSchema().TableByID(id); t != nil {
+				wereDeferred = append(wereDeferred, slices.DeleteFunc(t.References(), func(r catalog.Reference) bool { return !txn.Defers(r.ForeignKey) })...)
+			}
+		}
+	}
+	err := txn.SetConstraints(ctx, constraints, deferred)
+	for _, r := range wereDeferred {
+		if err == nil && !txn.Defers(r.ForeignKey) {
+			err = b.validateSpilled(ctx, r.Child.ID, r.ID)
+		}
+	}
+	return err
+}
+
 // validateSpilled checks one of a table's foreign keys, unless the key or the spill has since been undone.
 func (b *txnBlock) validateSpilled(ctx context.Context, id catalog.TableID, key base.IndexID) error {
 	schema := b.txn.PrivateSchema()

@@ -56,6 +56,16 @@ func (s *Statement) RunAs(b *Batch) {
 // IsBatch reports whether RunAs has been called.
 func (s *Statement) IsBatch() bool { return s.batch != nil }
 
+// seesBatchOf reports whether s is in a function that should see a table as it was before the job, and would see earlier batches.
+func (s *Statement) seesBatchOf(table *catalog.Table) bool {
+	for caller := s.seesAs; caller != nil; caller = caller.seesAs {
+		if caller.batch != nil {
+			return caller.batch.Task.Primary == table.Primary().ID
+		}
+	}
+	return false
+}
+
 // noteSkipped follows SKIP LOCKED. b may be nil.
 func (b *Batch) noteSkipped(key []byte) {
 	if b != nil {

@@ -60,6 +60,14 @@ func TestABulkJobDoesWhatItsStatementWould(t *testing.T) {
 	} {
 		conn.Fails(code, begin, statement)
 	}
+	conn.Do("CREATE FUNCTION most() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(n) FROM t); END'")
+	conn.Fails(pgerr.FeatureNotSupported, run, "UPDATE t SET n = most() + 1")
+	conn.Do("CREATE TEMP TABLE t (id int)")
+	conn.Fails(pgerr.FeatureNotSupported, begin, "DELETE FROM t")
+	conn.Do("DROP TABLE pg_temp.t")
+	conn.Fails(pgerr.DivisionByZero, "SELECT ledgerline.run_in_batches('DELETE FROM t'); SELECT 1 / 0")
+	conn.Fails(pgerr.DivisionByZero, "DO $$BEGIN PERFORM ledgerline.run_in_batches('DELETE FROM t'); PERFORM 1 / 0; END$$")
+	expect(t, conn, "SELECT count(*) FROM ledgerline.jobs WHERE statement = 'DELETE FROM t'", "0")
 	conn.Do("BEGIN")
 	undone := conn.Int(begin, "DELETE FROM t")
 	conn.Do("ROLLBACK")
@@ -185,4 +193,8 @@ func TestExpiredRowsAreDeleted(t *testing.T) {
 	point.Release()
 	await(t, conn, "SELECT status "+expiries+" ORDER BY id", "done cancelled")
 	expect(t, conn, "SELECT count(*) FROM t", "23")
+
+	conn.Do(`SET TimeZone = 'America/Los_Angeles'; CREATE TABLE wall (at timestamp) WITH (ttl_column = at, ttl = '1 hour');
+		INSERT INTO wall VALUES (localtimestamp), ('2000-01-01')`)
+	await(t, conn, "SELECT count(*), min(at) > '2001-01-01' FROM wall", "1|t")
 }

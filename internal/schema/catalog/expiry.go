@@ -38,7 +38,15 @@ func (t *Table) ExpiredCondition() string {
 	if t.Expiry == nil || t.Expiry.Paused {
 		return ""
 	}
-	return fmt.Sprintf("%s < now() - interval %s", expr.QuoteIdentifier(t.ColumnName(t.Expiry.Slot)), expr.QuoteLiteral(t.Expiry.After))
+	column := t.Columns[t.Expiry.Slot]
+	condition := fmt.Sprintf("%s < now() - interval %s", expr.QuoteIdentifier(column.Name), expr.QuoteLiteral(t.Expiry.After))
+	switch { // the condition is judged in UTC, and no row may go early, in whatever zone it was written
+	case column.Type.Is(datum.Timestamp):
+		return condition + " - interval '12 hours'"
+	case column.Type.Is(datum.Date):
+		return condition + " - interval '36 hours'"
+	}
+	return condition
 }
 
 // ExpiringTables returns the tables that have such a condition.
