@@ -22,6 +22,7 @@
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
 //   - net.delay: All that it sends to other nodes is up to 50 ms late.
+//   - net.judged-slow: It takes itself for much slower than its peers, whatever they say.
 //   - disk.volatile: Set from the start: what it has not synced is lost when it is killed, as in a power cut.
 //   - disk.slow: Each sync takes up to 200 ms.
 //   - disk.hung: No sync returns.
@@ -47,6 +48,7 @@
 //     The rest of the node goes on.
 //   - replica.long-election-timeout: Set from the start: its replicas wait 30 s before an election, so a leader changes
 //     only by a leadership transfer.
+//   - replica.hasty-splits: One measurement, and any rate of requests, is enough for it to split a shard for its load.
 //   - pgwire.no-drain-timeout: When it is stopped, it waits longer for its clients.
 //   - placement.stale: Its copy of the shard map no longer changes.
 //   - node.cannot-lead: It transfers all its leaderships to its peers.
@@ -82,7 +84,7 @@
 //   - bulk.small-batches: A batch of a bulk job takes at most four rows.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
-//   - spool.spill: All its temporary data goes to disk.
+//   - spool.spill: All its temporary data goes to disk, and a build's entries go to other nodes in feeds.
 //   - store.flush-scans: A build's or a check's scan flushes the memtable, as it must when it cannot read that apart from
 //     the files.
 //   - store.flush-ingests: Every ingest flushes the memtable, so that a small store has files to corrupt.
@@ -187,6 +189,7 @@
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.
+//   - backfill.feed, backfill.feed-failed: A node is about to feed entries to a sort on another; that one falls back to pages.
 //   - backfill.duplicates-scan: It reads the whole index.
 //   - change.queued: A job is queued.
 //   - change.rebuilding: The migration is about to try the rebuild of an index.

@@ -23,6 +23,14 @@ import (
 // each connection. The child exits when the parent's end closes.
 const controlDescriptor = 3
 
+// An order is one byte on that socket.
+type order byte
+
+const (
+	connect        order = iota // it comes with the connection's socket, and perhaps a file
+	changePriority              // to idle, or back
+)
+
 // gcPercent lets the child's heap, which is mostly large buffers, grow fivefold within its limit.
 const gcPercent = 400
 
@@ -35,6 +43,7 @@ const reserveDivisor = 12
 type Process struct {
 	command *exec.Cmd
 	step    int64 // see reserveDivisor
+	refused error // why its priority cannot be set
 
 	mu       sync.Mutex
 	control  *os.File
@@ -72,6 +81,7 @@ func Start(arguments []string) (*Process, error) {
 	if err := p.command.Start(); err != nil {
 		return nil, errors.Join(err, control.Close())
 	}
+	p.refused = setPolicy(p.command.Process.Pid, unix.SCHED_BATCH)
 	_ = forEachThread(p.command.Process.Pid, lowerPriority) // if it has died, Check will say so
 	return p, nil
 }
@@ -92,23 +102,24 @@ func (p *Process) Confine(part float64) {
 	}
 }
 
-// SetIdle gives the child idle priority, or ordinary priority again. A sandbox may refuse either, and
-// Linux refuses the second unless the parent is privileged or its RLIMIT_NICE allows it.
-func (p *Process) SetIdle(idle bool) (err error) {
+// SetIdle gives the child's work idle priority, or ordinary priority again. A sandbox may refuse the first.
+func (p *Process) SetIdle(idle bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if idle == p.idle || p.killed {
 		return nil
+	} else if p.refused != nil {
+		return p.refused
 	}
-	policy := uint32(unix.SCHED_BATCH)
-	if idle {
-		policy = unix.SCHED_IDLE
-	}
-	if err := setPolicy(p.command.Process.Pid, policy); err != nil {
+	if err := p.send(changePriority); err != nil {
 		return err
 	}
 	p.idle = idle
-	return forEachThread(p.command.Process.Pid, func(thread int) { _ = setPolicy(thread, policy) })
+	if !idle {
+		// A starved thread may take a second or two to get to Thread.Follow. A privileged parent spares it that.
+		_ = forEachThread(p.command.Process.Pid, func(thread int) { _ = setPolicy(thread, unix.SCHED_BATCH) })
+	}
+	return nil
 }
 
 func lastCores(cores unix.CPUSet, part float64) unix.CPUSet {
@@ -120,8 +131,8 @@ func lastCores(cores unix.CPUSet, part float64) unix.CPUSet {
 	return cores
 }
 
-// Dial opens a connection to the child.
-func (p *Process) Dial() (io.ReadWriteCloser, error) {
+// Dial opens a connection to the child. If a file is given, the child gets a descriptor of it with the connection.
+func (p *Process) Dial(file *os.File) (io.ReadWriteCloser, error) {
 	near, far, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -129,13 +140,10 @@ func (p *Process) Dial() (io.ReadWriteCloser, error) {
 	defer far.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	control, err := p.control.SyscallConn()
-	if err == nil {
-		var sendErr error
-		err = control.Control(func(fd uintptr) {
-			sendErr = unix.Sendmsg(int(fd), []byte{0}, unix.UnixRights(int(far.Fd())), nil, unix.MSG_NOSIGNAL)
-		})
-		err = errors.Join(err, sendErr)
+	if file == nil {
+		err = p.send(connect, int(far.Fd()))
+	} else {
+		err = withDescriptor(file, func(fd int) error { return p.send(connect, int(far.Fd()), fd) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, near.Close())
@@ -143,6 +151,31 @@ func (p *Process) Dial() (io.ReadWriteCloser, error) {
 	socket := &connection{File: near, process: p}
 	p.sockets[socket] = true
 	return socket, nil
+}
+
+// send needs p.mu.
+func (p *Process) send(o order, descriptors ...int) error {
+	var rights []byte
+	if len(descriptors) > 0 {
+		rights = unix.UnixRights(descriptors...)
+	}
+	err := withDescriptor(p.control, func(fd int) error { return unix.Sendmsg(fd, []byte{byte(o)}, rights, nil, unix.MSG_NOSIGNAL) })
+	if err != nil && err != unix.EAGAIN { // that one only says that the child is behind
+		return errors.Join(ErrGone, err)
+	}
+	return err
+}
+
+// withDescriptor keeps a file open while use runs, and fails if it is closed.
+func withDescriptor(file *os.File, use func(fd int) error) (err error) {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) { err = use(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
 }
 
 type connection struct {
@@ -185,8 +218,12 @@ func (p *Process) Check() (time.Duration, bool) {
 		p.reserve(max(p.reserved, (int64(status.RssAnon)/p.step+1)*p.step))
 		p.mu.Unlock()
 	}
+	// Its clock, unlike its ticks, tells a process that gets very little time from one that is stopped.
+	const schedulerClock = 2
+	var clock unix.Timespec
 	stat, err := proc.Stat()
-	return time.Duration(stat.CPUTime() * float64(time.Second)), err == nil && stat.State != "Z"
+	err = errors.Join(err, unix.ClockGettime(int32(^proc.PID<<3|schedulerClock), &clock))
+	return time.Duration(clock.Nano()), err == nil && stat.State != "Z"
 }
 
 // reserve needs p.mu.
@@ -206,10 +243,11 @@ func (p *Process) WantsCPU() bool {
 	})
 }
 
-// Serve is the child. It calls serve for each connection, on a thread of its own, and returns when
-// the parent has gone. Up to the given number of those threads can run at once, and memory is
-// the soft limit on its heap.
-func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
+// Serve is the child. It calls serve for each connection, on a Thread of its own and with the file that
+// Dial was given, and returns when the parent has gone.
+// Up to the given number of those threads can run at once, and memory is
+// the soft limit on its heap. The caller must be locked to the process's first thread, which cannot end.
+func Serve(memory int64, threads int, serve func(*Thread, io.ReadWriteCloser, *os.File)) error {
 	// A terminal's signals reach both processes, and the parent decides when this one ends.
 	signal.Ignore(unix.SIGINT, unix.SIGTERM)
 	// If memory runs out, the kernel should end this process and not the parent.
@@ -220,15 +258,20 @@ func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
 	// With a thread for each connection, the kernel does all the scheduling.
 	runtime.GOMAXPROCS(threads + 1)
 	for {
-		socket, err := accept()
-		if socket == nil {
+		order, files, err := receive()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		go func() {
-			runtime.LockOSThread() // so that the thread's clock is the connection's
-			defer runtime.UnlockOSThread()
-			serve(socket)
-		}()
+		if order == changePriority {
+			priorityChanges.Add(1)
+			continue
+		}
+		go onThread(func(t *Thread) {
+			defer files[1].Close()
+			serve(t, files[0], files[1])
+		})
 	}
 }
 
@@ -242,24 +285,30 @@ func useHugePages(memory int64) {
 	}
 }
 
-// accept returns nil when the parent has gone.
-func accept() (*os.File, error) {
-	rights := make([]byte, unix.CmsgSpace(4))
-	n, rightsLength, _, _, err := unix.Recvmsg(controlDescriptor, make([]byte, 1), rights, 0)
-	if err == unix.EINTR {
-		return accept()
-	} else if err != nil || n == 0 {
-		return nil, err
+// receive returns the parent's next order, or io.EOF when the parent has gone. Files that did not come with it are nil.
+func receive() (_ order, files [2]*os.File, _ error) {
+	const descriptorBytes = 4
+	data, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(len(files)*descriptorBytes))
+	n, rightsLength, flags, _, err := unix.Recvmsg(controlDescriptor, data, rights, 0)
+	switch {
+	case err == unix.EINTR:
+		return receive()
+	case err != nil:
+		return 0, files, err
+	case n == 0:
+		return 0, files, io.EOF
+	case flags&unix.MSG_CTRUNC != 0:
+		return 0, files, unix.EMFILE
 	}
 	messages, err := unix.ParseSocketControlMessage(rights[:rightsLength])
-	if err != nil || len(messages) != 1 {
-		return nil, errors.Join(err, errors.New("the parent has sent no socket"))
+	if len(messages) > 0 {
+		var descriptors []int
+		descriptors, err = unix.ParseUnixRights(&messages[0])
+		for i, descriptor := range descriptors {
+			files[i] = os.NewFile(uintptr(descriptor), "parent")
+		}
 	}
-	descriptors, err := unix.ParseUnixRights(&messages[0])
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(descriptors[0]), "parent"), nil
+	return order(data[0]), files, err
 }
 
 // forEachThread changes a setting of every thread of a process. Later threads inherit it.
@@ -293,19 +342,4 @@ func setPolicy(thread int, policy uint32) error {
 		return err
 	}
 	return unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: policy, Nice: inherited.Nice}, 0)
-}
-
-// OfferIfIdle lets other threads have the core, if the calling one has idle priority. At ordinary
-// priority on a saturated machine, that would forfeit its fair share.
-func OfferIfIdle() {
-	if policy, _, _ := unix.RawSyscall(unix.SYS_SCHED_GETSCHEDULER, 0, 0, 0); policy == unix.SCHED_IDLE {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // raw, or Go would wake a thread to take over
-	}
-}
-
-// ThreadTime returns how much CPU time the calling thread has had.
-func ThreadTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
-	return time.Duration(t.Nano())
 }

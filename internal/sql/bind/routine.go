@@ -17,10 +17,11 @@ import (
 
 // Routines is how a binder finds the functions that users have defined. The zero value finds none.
 type Routines struct {
-	Schema *catalog.Schema
-	Find   func(name *pg.RangeVar) []*catalog.Table
-	Object func(name *pg.RangeVar) *catalog.Table
-	Path   catalog.Path
+	HasRelation func(*pg.RangeVar) bool
+	Schema      *catalog.Schema
+	Find        func(name *pg.RangeVar) []*catalog.Table
+	Object      func(name *pg.RangeVar) *catalog.Table
+	Path        catalog.Path
 	// ImpliedExtensions offers the names of every extension, whether or not the database has it.
 	ImpliedExtensions bool
 }
@@ -70,6 +71,11 @@ func (r Routines) RowType(n *pg.TypeName) *catalog.Table {
 		return t
 	}
 	return nil
+}
+
+// namesRelation reports whether a type has the name of any relation. PostgreSQL reads a sequence's columns through it.
+func (r Routines) namesRelation(n *pg.TypeName) bool {
+	return r.HasRelation != nil && r.HasRelation(RelationName(n.Names))
 }
 
 // The stored clauses in which a call of any routine can be bound.
@@ -155,7 +161,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		if named := arg.GetNamedArgExpr(); named != nil {
 			arg, others = named.Arg, nil
 		} else if i > 0 && n.Args[i-1].GetNamedArgExpr() != nil {
-			return nil, nil, pgerr.New(pgerr.SyntaxError, "positional argument cannot follow named argument")
+			return nil, nil, errPositionalAfterNamed
 		}
 		if args[i], err = s.recordOr(arg); err != nil {
 			return nil, nil, err
@@ -196,7 +202,7 @@ func (b *Binder) ResolveRoutine(n *pg.FuncCall, others []*expr.Func, scope Scope
 		return nil, nil, pgerr.New(pgerr.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
 	for i, place := range c.places {
-		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row == 0 {
+		if err := b.RefuseRecords("a parameter that has no composite type", args[i]); err != nil && c.params[place].Type.Row+c.params[place].Type.Rows == 0 {
 			return nil, nil, err
 		}
 		if to := best[0].Args[i]; b.OnConversion != nil && c.params[place].Type.Scalar != nil && to != args[i].Type.Base() {

@@ -1,7 +1,7 @@
 // Package bulk does the work of a backfill that grows with the number of rows: it reads segments
-// of an index, derives and partitions entries, sorts them, writes them as SST files and hashes them.
-// It knows nothing of the cluster. Package backfill decides what is done where, and moves the data
-// between nodes.
+// of an index, derives and shuffles entries, sorts them, writes them as SST files, copies those to
+// other nodes and hashes them. It knows nothing of the cluster. Package backfill decides what is done where,
+// and makes the connections.
 //
 // The work runs in a child process of the node, the worker process, which is confined to as many
 // cores as the pace allows (package child). So the traffic has the other cores to itself, and the
@@ -28,6 +28,7 @@ import (
 	"math/rand/v2"
 
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/storage/store"
 )
 
@@ -39,7 +40,7 @@ var ErrLost = errors.New("the worker process has ended")
 type Supervisor func(*Progress) (fullPace bool, err error)
 
 // A Session is a series of commands about one shard. It serves one goroutine at a time, and after
-// an error other than a store.MissingFileError it can only be closed.
+// an error other than a store.MissingFileError it can only Answer, or be closed.
 type Session struct {
 	// Result holds the totals of all the session's commands so far.
 	Result Result
@@ -51,9 +52,12 @@ type Session struct {
 	fullPace  bool
 }
 
-func openSession(dial dialer, setup Setup, supervise Supervisor) (*Session, error) {
-	socket, err := dial()
-	if err != nil {
+func openSession(dial dialer, peer Peer, setup Setup, supervise Supervisor) (*Session, error) {
+	setup.Secret = peer.Secret
+	socket, err := dial(peer)
+	if err == errPeerStays {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrLost, err)
 	}
 	s := &Session{dial: dial, conn: &conn{socket: socket}, setup: setup, supervise: supervise}
@@ -120,11 +124,56 @@ func (s *Session) BeginSort() error {
 // Fork returns a session that shares the sort of s, for another goroutine. It can add entries, and
 // must then call Flush before s ends the input. Or it can write ranges.
 func (s *Session) Fork(supervise Supervisor) (*Session, error) {
-	return openSession(s.dial, s.setup, supervise)
+	return openSession(s.dial, Peer{}, s.setup, supervise)
 }
 
 // Add adds the entries of some Blocks to the sort. An entry that is added twice comes out once.
-func (s *Session) Add(blocks [][]byte) error { return s.run(&command{Op: add, Blocks: blocks}) }
+func (s *Session) Add(blocks [][]byte, extents []Extent) error {
+	return s.run(&command{Op: add, Blocks: blocks, Extents: extents})
+}
+
+// SendBlocks sends some Blocks to the session's Peer, which is a Feed there. A call with none ends the series.
+func (s *Session) SendBlocks(blocks [][]byte, extents []Extent) error {
+	return s.run(&command{Op: sendBlocks, Blocks: blocks, Extents: extents})
+}
+
+// A Feed is a Peer that sends blocks to a sort.
+type Feed struct {
+	*Session
+	loan uint64
+}
+
+// OpenFeed returns a Feed for the sort of s, which the caller must close. Any goroutine may call it.
+func (s *Session) OpenFeed(peer Peer) (*Feed, error) {
+	lender, err := openSession(s.dial, peer, Setup{Layout: s.setup.Layout}, func(*Progress) (bool, error) { return false, nil })
+	if err != nil {
+		return nil, err
+	}
+	f := &Feed{lender, rand.Uint64() | 1}
+	if err := f.run(&command{Op: lendPeer, Loan: f.loan}); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// A Receipt says what AddFrom has read.
+type Receipt struct {
+	Bytes   int64
+	Ended   bool   // the series is complete
+	Problem string // why the Feed has failed, which does the sort no harm
+}
+
+// AddFrom is Add for the next few megabytes of a Feed. Each call may be made on another fork.
+func (s *Session) AddFrom(f *Feed) (Receipt, error) {
+	err := s.run(&command{Op: addFromPeer, Loan: f.loan})
+	return s.Result.Receipt, err
+}
+
+// WriteBack has the kernel write a part of a block file to disk, in small steps.
+func (s *Session) WriteBack(part Extent) error {
+	return s.run(&command{Op: writeBack, Extents: []Extent{part}})
+}
 
 // Flush writes out the session's sort buffer, and frees it.
 func (s *Session) Flush() error { return s.run(&command{Op: flush}) }
@@ -135,7 +184,7 @@ func (s *Session) Split(n int) error { return s.run(&command{Op: split, Number: 
 // WriteRange writes one of those ranges into new SST files in dir, as versions of the first
 // target's index and snapshot. It returns the files in key order.
 func (s *Session) WriteRange(number int, dir string) ([]string, error) {
-	err := s.run(&command{Op: writeRange, Number: number, Dir: dir})
+	err := s.run(&command{Op: writeRange, Number: number, Path: dir})
 	return s.Result.Files, err
 }
 
@@ -144,3 +193,20 @@ func (s *Session) WriteRange(number int, dir string) ([]string, error) {
 func (s *Session) Compare(index *store.Segment) error {
 	return s.run(&command{Op: compare, Segment: index})
 }
+
+// SendFile sends a file to the session's Peer, which must call ReceiveFile.
+func (s *Session) SendFile(path string) error { return s.run(&command{Op: sendFile, Path: path}) }
+
+// AwaitAnswer follows the last SendFile, and returns the Peer's Answer. SendFile may return that too, if it is an error.
+func (s *Session) AwaitAnswer() error { return s.run(&command{Op: awaitAnswer}) }
+
+// ReceiveFile writes the SST file that the Peer sends, syncs it and checks it.
+func (s *Session) ReceiveFile(path string) error { return s.run(&command{Op: receiveFile, Path: path}) }
+
+// Answer tells the Peer what has become of its files.
+func (s *Session) Answer(failure *pgerr.Error) error {
+	return s.run(&command{Op: answer, Error: failure})
+}
+
+// CheckFile fails unless every block of an SST file passes its checksum. An ingest reads only a file's ends.
+func (s *Session) CheckFile(path string) error { return s.run(&command{Op: checkFile, Path: path}) }
