@@ -479,6 +479,7 @@ This page is generated. [README.md](README.md) says how.
 | [3004](3004-a-snapshot-lost-between-statements.md) | A block that lost its snapshot between two statements was told not to retry | current |
 | [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
 | [4862](4862-waiters-share-one-copy-of-a-queue.md) | Waiters share one copy of a lock's queue, and clients get a ration of etcd | current |
+| [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | current |
 
 ### Bugs that independent checks found
 
@@ -1173,6 +1174,7 @@ This page is generated. [README.md](README.md) says how.
 | [171](171-avoid-estimate-disk-usage.md) | Avoid Pebble's EstimateDiskUsage, which has a data race | current |
 | [1900](1900-keep-the-layout-and-put-memory-in-front.md) | Keep the store's layout: the newest versions go in memory, and history goes in bulk | current |
 | [1902](1902-sweep-garbage-in-key-order.md) | Sweep garbage in key order, paid for by the writes, and compact where it pays | current |
+| [4940](4940-spill-into-new-indexes.md) | Fill an empty table of any size by spilling into new, private indexes | current |
 
 ## The network
 
