@@ -1,4 +1,4 @@
-# Where a request's CPU goes, and eleven things that did not lower it
+# Where a request's CPU goes, and what did not lower it
 
 Status: current.
 Subject: The CPU cost of a request.
@@ -65,6 +65,8 @@ Each is one profile before and one after. Both are too small to see in the whole
 | Coalescing all writes to peers, for 250 µs; for 500 µs | +2 ±2%; 0 ±1% | The timer's wake-ups cost what the packets save. |
 | Syncs at least 2 ms apart | 0 ±1% | They were already, on this disk. |
 | Two processors for a node, not three | +6 ±6% at peak, **-6 ±1%** below | As in [410](410-fewer-processors-on-shared-cores.md), where reads paid for it. Not taken. |
+| A connection's writer not yielding first; callers writing their own frames; all other senders doing so | 0, +1 and -1, each ±1% | As in 410, although a wake-up costs far more on this machine. |
+| Profile-guided optimization | -2 to +2% in eight pairs at low load; -12 to +10% in four at peak | A first series showed 1 to 13% less at low load, in six pairs of six, and a second, with a new profile, did not repeat it. It would also compile everything twice. |
 | `O_DIRECT` and `O_DSYNC` for the log | 95 µs a sync, against 105 | In a C program. The thread sleeps three times either way. |
 | Zeroed segments for the log | 105 µs a sync, against 188 | But the log is on reused files after its first 32 MB. |
 | Huge pages for the program's code | None | The kernel had mapped four fifths of it so already. |

@@ -27,4 +27,3 @@ Medians in milliseconds, of 9 or 15 runs in turn, with 300,000 rows and three no
 **What is left.** That is 2.7 to 4.3 times PostgreSQL's time, and the aim was three. Over half of the CPU is at the shards: Pebble's iterator, and trimming rows that are then thrown away. The next step is to ask for keys alone until the offset is passed.
 
 `count(*)` took 1.7 to 2.1 times PostgreSQL's time on these cores. Nearly half of it is Pebble's iterator, which the scanner of SST files would replace at a quarter of the cost. That needs bounds on open files and on wide blocks, and was not built.
-A cascading delete takes 5.8 times. It has no part over a tenth, and its steps follow each other: lock the parents, search for children, fetch them, lock them, derive, and commit.

@@ -125,7 +125,7 @@ const (
 func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
 	m.out = m.out[:0]
 	for {
-		if len(m.streams) == 1 && len(m.streams[0].entries) > 0 { // nothing to merge, so nothing to copy
+		if len(m.out) == 0 && len(m.streams) == 1 && len(m.streams[0].entries) > 0 { // nothing to merge, so nothing to copy
 			taken := m.streams[0].take(limit)
 			m.streams, m.primed = slices.DeleteFunc(m.streams, (*stream).finished), false
 			m.given += len(taken)
@@ -136,20 +136,32 @@ func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) 
 		} else {
 			m.takeAny(limit)
 		}
-		if len(m.out) > 0 {
+		if len(m.out) > 0 && !m.mayGather(limit) {
 			m.given += len(m.out)
 			return m.out, nil
 		}
 		if len(m.streams) == 0 {
-			if err := m.startWave(ctx); err != nil || len(m.streams) == 0 {
+			if err := m.startWave(ctx); err != nil {
 				m.releaseMemory()
 				return nil, err
+			}
+			if len(m.streams) == 0 {
+				m.releaseMemory()
+				m.given += len(m.out)
+				return m.out, nil
 			}
 		}
 		if err := m.round(ctx); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// mayGather reports whether a batch that has used its wave up should wait for the next wave's entries. A wave of short
+// spans finds few, and each batch then costs a round trip for its rows, and one to every shard in turn for its locks.
+func (m *mergeSource) mayGather(limit int) bool {
+	return len(m.streams) == 0 && len(m.spans) > 0 && len(m.out) < limit && int64(m.given+limit) <= m.certain &&
+		m.statement.work.limit == 0 && (&txn.Page{Entries: m.out}).Size() < minRoundBytes
 }
 
 // startWave makes streams of the next spans, if there are any. A wave ends with a window that is not the last of its span.

@@ -370,6 +370,12 @@ func TestLongScansCrossPagesAndWaves(t *testing.T) {
 			each = append(each, Range{Low: Bound{Values: []datum.Datum{datum.NewInt(n)}}, High: Bound{[]datum.Datum{datum.NewInt(n + 40)}, true}})
 		}
 	}
+	// Each of the first waves finds too few entries for a batch.
+	const short = 8 * maxStreams
+	sparse := []Range{{Low: Bound{Values: integers(short)}}}
+	for n := range int64(short) {
+		sparse = append(sparse, Range{Equal: integers(n)})
+	}
 	check(f.load(name, rows...))
 	table := f.table(name)
 	for _, scan := range []Scan{
@@ -380,6 +386,7 @@ func TestLongScansCrossPagesAndWaves(t *testing.T) {
 		{Index: table.Indexes[0], Ranges: []Range{{}}, Ordered: true, Limit: count / 2, Certain: count / 2},
 		{Index: table.Indexes[0], Ranges: each, Ordered: true, Reverse: true},
 		{Index: table.Indexes[1], Ranges: each, Limit: 1},
+		{Index: table.Indexes[1], Ranges: sparse, Ordered: true, Certain: count, Whole: true},
 		{Index: table.Indexes[1], Ranges: []Range{{}}, Ordered: true, Reverse: true, Whole: true},
 	} {
 		scan.Table, scan.Columns = table, []int{c}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -346,6 +347,8 @@ func (c *childSearch) visitChildren(ctx context.Context, act func(*removal, *Row
 	}
 	if mode != applyAction || !slices.ContainsFunc(removals, func(r removal) bool { return changesChildren(fk.actionFor(r)) }) {
 		scan.Limit = 1
+	} else {
+		scan.Certain = math.MaxInt64
 	}
 	rows, err := s.Scan(scan)
 	if err != nil {
