@@ -141,6 +141,7 @@ This page is generated. [README.md](README.md) says how.
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
 | [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
 | [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
+| [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 
 ### Bugs that independent checks found
 
@@ -204,6 +205,8 @@ This page is generated. [README.md](README.md) says how.
 | [1961](1961-read-the-side-log-ahead.md) | Read the side log during the backfill, and hold its writes | current |
 | [1962](1962-forecast-the-load-from-the-scan.md) | Forecast a build's load from what its scans derive | current |
 | [2140](2140-a-sample-sort-and-short-loops.md) | Sort short entries in one buffer, and spend fewer instructions on a row | current. It changes the sort of [1960](1960-a-build-works-in-batches.md) |
+| [4780](4780-workers-copy-the-files.md) | The worker processes copy an index's files, on sockets that the nodes hand over | current. It changes [250](250-bulk-work-in-a-worker-process.md) |
+| [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
 
 ### Bugs that independent checks found
 
@@ -238,6 +241,7 @@ This page is generated. [README.md](README.md) says how.
 | [1982](1982-pace-drops-samples-and-scrapes.md) | Pace the deletion of a dropped index and the planner's samples, and make a scrape cheap | current |
 | [2141](2141-keep-other-work-out-of-a-short-build.md) | Keep other work out of a short build, and spread its own | current. It changes the numbers of [1980](1980-idle-priority-with-a-yield.md) |
 | [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
+| [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | current. It changes [1980](1980-idle-priority-with-a-yield.md) |
 
 ## Migrations and DDL in blocks
 
@@ -600,6 +604,7 @@ This page is generated. [README.md](README.md) says how.
 | [2042](2042-a-pattern-carries-its-collation.md) | A pattern carries its collation | current |
 | [4400](4400-dates-follow-postgresqls-rules.md) | Dates follow PostgreSQL's rules, and no grammar of our own | current |
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
+| [4742](4742-skip-an-offset-without-its-rows.md) | Skip an OFFSET without its rows | current |
 
 ### Bugs that independent checks found
 
@@ -713,6 +718,7 @@ This page is generated. [README.md](README.md) says how.
 | [4300](4300-one-table-of-postgresqls-names.md) | One table of PostgreSQL's names | current |
 | [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
+| [4741](4741-a-function-that-only-computes.md) | A volatile function that only computes keeps a write's batches | current |
 
 ### Bugs that independent checks found
 
@@ -1197,6 +1203,7 @@ This page is generated. [README.md](README.md) says how.
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and eleven things that did not lower it | current |
 
 ## Overload and memory
 

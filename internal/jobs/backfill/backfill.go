@@ -15,10 +15,10 @@
 //
 //  1. Scan (scan.go). The replica reads its part of the table at S, from Pebble's files and a
 //     copy of its memtable (source.go). It derives each row's index entry, and keeps the
-//     entries in a spool, partitioned by the shard that they belong on. Builds on one table
+//     entries, partitioned by the shard that they belong on (partition.go). Builds on one table
 //     share this pass (shared_scan.go).
 //  2. Load (load.go). The replica pulls its shard's entries from every scanner
-//     (shuffle.go, pull.go), sorts them, and writes them as SST files with the
+//     (shuffle.go, pull.go, feed.go), sorts them, and writes them as SST files with the
 //     timestamp S. These files are the shard's SST set. It copies them to the other
 //     replicas (distribute.go, copy.go), and each ingests them with shard.Host.Ingest.
 //     Then one small Raft entry records that the shard has the set.
@@ -28,8 +28,8 @@
 //
 // A task that still waits for its turn goes to a replica that has run out of work (steal.go). One
 // that fails, is slow (stragglers.go) or is on a disk that hangs goes to another replica too. A task is run by a worker, or
-// by several if it is large (worker_pool.go). A worker only directs the work and moves its data:
-// whatever costs CPU for each row is done by package bulk, in a process of its own. Both keep to
+// by several if it is large (worker_pool.go). A worker only directs the work:
+// whatever costs CPU for each row, and the copying of the files, is done by package bulk, in a process of its own. Both keep to
 // the shares of package pace.
 //
 // # Invariants
@@ -43,7 +43,7 @@
 //   - All jobs on a node share one memory budget: a worker holds buffers while it
 //     holds a slot, and it holds at most one. What a node holds or sends grows with
 //     the number of shards, not with its square.
-//   - Unless something fails, a shuffle opens no connection. A node makes one call to
+//   - A shuffle opens a connection only for feedBytes or more. Otherwise a node makes one call to
 //     each other node, and one more for each full page.
 //   - Temporary data is deleted when its job ends, when no dispatcher has polled for
 //     orphanTimeout, or when the process exits.
@@ -59,6 +59,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/machine"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
@@ -93,21 +94,26 @@ type Config struct {
 	Store      *store.Store
 	Shards     *shard.Host
 	Txns       *txn.DB
+	Version    func() wire.Version // the cluster's
 
 	WorkerCommand []string // see bulk.Config
 }
 
 // A Service runs one node's tasks of every job, and dispatches the jobs that are started on it.
 type Service struct {
-	config     Config
-	ctx        context.Context
-	cancel     context.CancelFunc
-	governor   *pace.Governor
-	workers    *bulk.Workers
-	space      *spool.Space // for partitions
-	taskMemory int
+	config        Config
+	ctx           context.Context
+	cancel        context.CancelFunc
+	governor      *pace.Governor
+	workers       *bulk.Workers
+	space         *spool.Space  // for partitions
+	dirty         *quota.Quota  // bounds the bytes of block files that are only in the page cache
+	writingBack   chan struct{} // a semaphore: see writeBackLater
+	readingBlocks chan struct{} // a semaphore: see maxBlockReaders
+	taskMemory    int
 	// A sort may wait for a scan, so sharing one set of slots could deadlock.
 	scanSlots, sortSlots *slots
+	copyTurns            sync.Map // a semaphore for each node: see maxCopies
 
 	mu          sync.Mutex
 	jobs        map[jobID]*localWork
@@ -124,19 +130,22 @@ func Open(config Config) (*Service, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	// A third of the memory keeps partitions off the disk, and another third sorted runs. The
+	// A third of the memory keeps the partitions' spools off the disk, and another third sorted runs. The
 	// buffers of scans and of sorts share the rest equally.
 	forSpool, forTasks := config.Memory/3, int(config.Memory/6)
 	parallel := min(max(forTasks/minTaskMemory, 1), machine.Current().Cores())
 	s := &Service{
-		config:      config,
-		space:       spool.NewJobSpace(config.Dir, forSpool),
-		taskMemory:  min(forTasks/parallel, maxTaskMemory),
-		scanSlots:   newSlots(parallel),
-		sortSlots:   newSlots(parallel),
-		jobs:        make(map[jobID]*localWork),
-		builds:      make(map[base.IndexID]int),
-		sharedScans: make(map[base.IndexID]*sharedScan),
+		config:        config,
+		space:         spool.NewJobSpace(config.Dir, forSpool),
+		dirty:         quota.New(config.Memory),
+		writingBack:   make(chan struct{}, 1),
+		readingBlocks: make(chan struct{}, maxBlockReaders),
+		taskMemory:    min(forTasks/parallel, maxTaskMemory),
+		scanSlots:     newSlots(parallel),
+		sortSlots:     newSlots(parallel),
+		jobs:          make(map[jobID]*localWork),
+		builds:        make(map[base.IndexID]int),
+		sharedScans:   make(map[base.IndexID]*sharedScan),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.governor = pace.NewGovernor(s.ctx)
@@ -153,6 +162,7 @@ func Open(config Config) (*Service, error) {
 	diskSpaceMethod.Handle(config.Transport, s.handleDiskSpace)
 	scansMethod.Handle(config.Transport, s.handleScans)
 	pullMethod.Handle(config.Transport, s.handlePull)
+	feedStream.Handle(config.Transport, s.handleFeed)
 	copyStream.Handle(config.Transport, s.handleCopy)
 	return s, nil
 }

@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
@@ -75,6 +76,7 @@ type localWork struct {
 	waiting     atomic.Int32  // its workers that wait for a slot
 	sorts       atomic.Int32  // that have begun and not ended
 	nextSort    chan struct{} // a semaphore, held by the task whose sort is next to begin
+	sortEnded   chan struct{} // wakes that task
 	fullPace    atomic.Bool
 	resumed     atomic.Pointer[chan struct{}] // nil unless paused
 	unreachable atomic.Pointer[[]base.NodeID] // as of the last poll
@@ -138,6 +140,7 @@ func (s *Service) join(poll context.Context, o *jobSpec) (*localWork, error) {
 		exchanges:    make(map[base.NodeID]*exchange),
 		cleaned:      make(chan struct{}),
 		nextSort:     make(chan struct{}, 1),
+		sortEnded:    make(chan struct{}, 1),
 		tasks:        make(map[taskID]*task),
 	}
 	local.ctx, local.cancel = context.WithCancelCause(s.ctx)
@@ -317,4 +320,19 @@ func (s *Service) handleDiscard(ctx context.Context, request *discardRequest) (*
 		}
 	}
 	return &wire.Empty{}, nil
+}
+
+// isPermanent reports whether an error would recur on any replica at any time. A full
+// disk counts as permanent, so that a build fails and frees its space instead of waiting.
+func isPermanent(err error) bool {
+	e, ok := errors.AsType[*pgerr.Error](err)
+	if !ok {
+		return false
+	}
+	switch e.Code {
+	case pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.QueryCanceled, pgerr.SerializationFailure, pgerr.CompletionUnknown,
+		pgerr.InsufficientResources:
+		return false
+	}
+	return true
 }
