@@ -540,6 +540,7 @@ This page is generated. [README.md](README.md) says how.
 | [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | current |
 | [1791](1791-a-foreign-key-under-changes-of-type-and-index.md) | A change of type keeps a foreign key's values, and the key remembers its index | current |
 | [1882](1882-a-deferred-unique-constraint-is-left-to-the-commit.md) | A deferred unique constraint is left to the commit, and equal NULLs are routed by value | current |
+| [4743](4743-gather-waves-before-locking.md) | Gather the waves of a scan before its rows are fetched and locked | current |
 
 ### Bugs that independent checks found
 
@@ -1208,7 +1209,7 @@ This page is generated. [README.md](README.md) says how.
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
-| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and eleven things that did not lower it | current |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
 
 ## Overload and memory
 
