@@ -235,7 +235,10 @@ func (s *Session) openQuery(ctx context.Context, p *Portal) error {
 	}
 	p.target = target
 	s.block.statements++
-	if err = s.open(ctx, p); err != nil {
+	if err = s.open(ctx, p); err == nil {
+		err = s.awaitKeptSnapshots(ctx, true)
+	}
+	if err != nil {
 		p.close()
 	}
 	return err

@@ -40,9 +40,9 @@ const (
 	restartNeedsTime
 	// A write has had to read while its transaction had commit dependencies, or has lost an index that it relied on.
 	restartWrite
-	// A query has had the time confirmed beside its reads, and its snapshot has proved too old.
+	// A statement has had the time confirmed beside its reads or locks, and its snapshot has proved too old.
 	restartStale
-	// Such a query has got no confirmation, or has taken its table locks under a lease that had ended.
+	// Such a statement has got no confirmation, or has taken its table locks under a lease that had ended.
 	restartUnconfirmed
 	// An autocommit statement has failed to serialize.
 	restartConflict
@@ -57,7 +57,7 @@ const (
 	undoNothing     undo = iota
 	undoSnapshot         // the snapshot, if the attempt has taken it
 	undoWrites           // what the statement has written, and done to its session
-	undoQuery            // the transaction, if the statement has begun it
+	undoQuery            // the transaction, if the statement has begun it, and otherwise the statement's writes
 	undoAllButLocks      // the transaction but for its row locks, and what the statement has done to its session
 	undoAll              // the same with the locks; the statement then waits for its retryTurn
 )
@@ -157,7 +157,10 @@ func (s *Session) undo(ctx context.Context, r *statementRun, why restart) {
 		r.query.begun = true
 		if r.query.first {
 			b.rollbackWrites()
+		} else {
+			b.txn.RollbackTo(r.query.writes)
 		}
+		s.variables.drawn.Remembered = r.before.drawn
 		b.transaction(r.autocommit).SetConfirmation(rule.confirmation)
 	case undoAllButLocks:
 		b.restartWithLocks()

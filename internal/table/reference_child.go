@@ -143,6 +143,9 @@ func (c *parentCheck) lookUp(ctx context.Context, mode txn.LockMode) ([]foundPar
 // those has changed meanwhile it looks again, since the key may have gone, or passed to another row.
 func (c *parentCheck) lockThroughIndex(ctx context.Context) ([]foundParent, error) {
 	t, earlier := c.txn, make([]foundParent, len(c.keys))
+	if err := t.SettleConfirmation(ctx); err != nil {
+		return nil, err
+	}
 	for {
 		began, err := t.db.clock.Now()
 		if err != nil {

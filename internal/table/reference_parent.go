@@ -48,6 +48,9 @@ func (s *Statement) eachKey(ctx context.Context, references []catalog.Reference,
 // presentStatement starts a statement that reads the present, whatever the transaction's isolation
 // level, and whose reads the commit does not validate. The caller must roll its reader back.
 func (t *Txn) presentStatement(ctx context.Context) (*Statement, error) {
+	if err := t.SettleConfirmation(ctx); err != nil {
+		return nil, err
+	}
 	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return nil, err

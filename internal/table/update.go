@@ -54,6 +54,9 @@ func (s *Statement) PushUpdate(ctx context.Context, r *PushedUpdate) (result Upd
 	if err != nil {
 		return result, false, err
 	}
+	if err := t.SettleConfirmation(ctx); err != nil {
+		return result, false, err
+	}
 	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return result, false, err

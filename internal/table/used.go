@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -86,7 +87,7 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	t, u := s.txn.buffer.Open(format), &s.txn.used
 	t.NoteStatement(s.start)
 	if t.Rows() == 0 {
-		u.noteFirstWrite(t, s.schema.Published(), s.snapshot)
+		u.noteFirstWrite(t, s.schema.Published(), cmp.Or(s.advancedFrom, s.snapshot)) // no later than its first call for locks
 	} else if !s.txn.autocommit {
 		u.noteLaterWrite(t, s.schema.Published().TableByID(t.ID), s.txn.buffer.Len())
 	}

@@ -77,6 +77,7 @@
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
+//   - table.confirm-first: Its writes have the time confirmed before their first call, as under format version 6.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk.
@@ -107,6 +108,7 @@
 //   - lease.expire-by-clock: the passing of a lease's end at the time quorum
 //   - clock.no-confirm, clock.no-raise: the time quorum's round in Confirm, or in WaitPast
 //   - clock.trust-snapshot: a query's second run, if a register is above the snapshot that it has read at
+//   - txn.trust-early-lock: a second call for a lock that was granted beside the round, if the leader's lease proves older
 //   - clock.no-majority: all answers of a round but one
 //   - clock.ignore-restart, clock.ignore-seal: a member's refusal to answer after a restart, or once it is sealed
 //   - backfill.late-timestamp: giving backfilled entries the snapshot's timestamp, and the comparison of hashes that would
@@ -172,6 +174,8 @@
 //   - table.commit: It has checked its lease, and not yet sent the commit.
 //   - tablelock.firm: A table lock's record is firm, and the nodes have yet to be asked.
 //   - txn.advance-snapshot, txn.stale-snapshot: A query's first read is to advance its snapshot, or the query must run again.
+//   - clock.round: A round of the time quorum has begun, and has asked nobody yet.
+//   - txn.locked-unconfirmed: A call for locks has returned, and the round beside it may not have.
 //   - txn.gc-asked, txn.gc-published: The nodes have been asked about a new GC safe point, or its round has ended.
 //   - txn.awaiting-safe-point: The import of a snapshot waits for the end of that round.
 //   - txn.compared: Held shards have been compared with all others, and any loss has been announced.

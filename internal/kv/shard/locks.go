@@ -87,6 +87,24 @@ func (h *Host) suspectsGateway(txn shardapi.ID) bool {
 	return txn.Gateway != h.transport.Self() && h.transport.Suspects(txn.Gateway)
 }
 
+// serveLock adds this node's vote to the reply, if the gateway's time is unconfirmed.
+func (h *Host) serveLock(ctx context.Context, _ base.NodeID, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
+	var vote clock.Vote
+	if req.Unconfirmed {
+		vote = h.clock.BeginVote()
+	}
+	reply, err := atLeader(h, req.Shard, func(l *leader) (*shardapi.LockReply, error) { return l.lock(ctx, req) })
+	if err != nil {
+		return nil, err
+	}
+	var changed base.Timestamp
+	for i := range reply.Locked {
+		changed = max(changed, reply.Locked[i].Changed)
+	}
+	reply.Vote = h.clock.EndVote(vote, changed)
+	return reply, nil
+}
+
 // lock takes a request's locks in order, as far as it can.
 func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
 	if err := l.markServed(ctx, req.At); err != nil {
@@ -141,6 +159,9 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 	l.locks.Confirm(req.Txn)
 	if req.Interactive {
 		reply.Term = l.term
+	}
+	if req.Unconfirmed {
+		reply.LeaseEnd = l.servesUntil
 	}
 	return reply, nil
 }

@@ -39,9 +39,7 @@ func (h *Host) handleRequests() {
 	VacuumMethod.Handle(t, h.serveVacuum)
 	holdsMethod.Handle(t, h.serveHolds)
 	h.handleParts()
-	shardapi.LockMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
-		return atLeader(h, req.Shard, func(l *leader) (*shardapi.LockReply, error) { return l.lock(ctx, req) })
-	})
+	shardapi.LockMethod.Handle(t, h.serveLock)
 	shardapi.WaitMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *shardapi.WaitRequest) (*shardapi.WaitReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*shardapi.WaitReply, error) {
 			if req.Break && fault.On("shard.keep-locks") {

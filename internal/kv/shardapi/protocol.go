@@ -318,6 +318,8 @@ type LockRequest struct {
 	Tenure      Tenure
 	// Confirm takes no lock, but asks whether the transaction can still rely on those that it names.
 	Confirm bool
+	// Unconfirmed says that At may be behind the time quorum, and asks for the reply's LeaseEnd and Vote. It is new in wire.V7.
+	Unconfirmed bool
 }
 
 // A Tenure is what a transaction knows of the locks that a shard has granted it. It is zero if it relies on none.
@@ -357,6 +359,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 		r.Tenure.Wire(c)
 		c.Bool(&r.Confirm)
 	}
+	if c.Since(wire.V7, r.Unconfirmed) {
+		c.Bool(&r.Unconfirmed)
+	}
 }
 
 // A LockReply answers a prefix of its request's locks.
@@ -366,6 +371,10 @@ type LockReply struct {
 	Holder ID     // of the next lock, if that is why the reply stops short; with a redirect, one whose commit is overdue
 	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
 	Term   uint64 // the leader's
+
+	// These answer an Unconfirmed request, and are new in wire.V7.
+	LeaseEnd base.Timestamp // of the leader's read lease: no successor had committed at or below it
+	Vote     clock.Vote
 }
 
 // Wire implements wire.Message.
@@ -376,6 +385,10 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	if c.Since(wire.V3, r.Lost || r.Term != 0) {
 		c.Bool(&r.Lost)
 		wire.Uint(c, &r.Term)
+	}
+	if c.Since(wire.V7, r.LeaseEnd != 0 || r.Vote != clock.Vote{}) {
+		wire.Int(c, &r.LeaseEnd)
+		r.Vote.Wire(c)
 	}
 }
 

@@ -18,12 +18,19 @@ var repeatable = []string{
 }
 
 // noteEffects makes a function tell its session of its lasting effects. One that returns false has had none.
+// It also makes the function wait until the statement's time is confirmed.
 func noteEffects(f *expr.Func) {
-	if f.Volatility != expr.Volatile || slices.Contains(repeatable, f.Name) || advisoryLocks[f.Name].Transaction {
+	if f.Volatility != expr.Volatile || f.Name == "nextval" {
 		return
 	}
-	eval := f.Eval
+	eval, lasts := f.Eval, !slices.Contains(repeatable, f.Name) && !advisoryLocks[f.Name].Transaction
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		if err := sessionOf(env).Statement().SettleConfirmation(env.Context); err != nil {
+			return datum.Null, err
+		}
+		if !lasts {
+			return eval(env, args)
+		}
 		if err := sessionOf(env).Statement().CheckIndependent(); err != nil {
 			return datum.Null, err
 		}
@@ -39,6 +46,9 @@ func noteEffects(f *expr.Func) {
 func withEffects(source *plan.Source) *plan.Source {
 	rows := source.Rows
 	source.Rows = func(env *expr.Env, args row) ([]row, error) {
+		if err := sessionOf(env).Statement().SettleConfirmation(env.Context); err != nil {
+			return nil, err
+		}
 		sessionOf(env).NoteEffect()
 		return rows(env, args)
 	}
