@@ -117,6 +117,7 @@
 //   - shard.no-pin: the pin that keeps history and tombstones during a build
 //   - sql.no-snapshot-wait: the wait until a snapshot that outlasts its statement has passed
 //   - txn.no-commit-wait: the wait until a commit's timestamp has passed
+//   - shard.no-read-marks: a commit's place above the reads of its keys
 //   - shard.no-leader-lease: the leader's read lease
 //   - disk.trust-cache: writing the end of each log again at a start; the loss shows after disk.fail-sync
 //   - raftlog.no-fsync: syncing the Raft log, except for its disk epochs; the loss shows when every node is killed under

@@ -15,8 +15,8 @@
 //
 // # Invariants
 //
-//  1. Nothing commits at or below a timestamp at which the shard has served a read. A
-//     leader assigns timestamps above all that it has served. It serves only up to the end
+//  1. No key gets a version at or below a timestamp at which the shard has served a read of it. A
+//     leader assigns timestamps above all such reads (readmarks.go). It serves only up to the end
 //     of its read lease, which is in the log, and its successor starts above that.
 //     Only an index that nobody reads yet gets older versions: see ingest.go and replay.go.
 //  2. A read at T waits for every intent on its keys that could commit at or below T.

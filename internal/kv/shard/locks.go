@@ -107,7 +107,7 @@ func (h *Host) serveLock(ctx context.Context, _ base.NodeID, req *shardapi.LockR
 
 // lock takes a request's locks in order, as far as it can.
 func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
-	if err := l.markServed(ctx, req.At); err != nil {
+	if err := l.markLockServed(ctx, req); err != nil {
 		return nil, err
 	}
 	l.locks.Reclaim(req.Txn) // it is not committing, whatever has become of its last attempt
@@ -164,6 +164,14 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 		reply.LeaseEnd = l.servesUntil
 	}
 	return reply, nil
+}
+
+// markLockServed treats a request as a read: of its one row if it is Early, and otherwise of the shard, since it may name prefixes.
+func (l *leader) markLockServed(ctx context.Context, req *shardapi.LockRequest) error {
+	if req.Early && len(req.Locks) == 1 {
+		return l.markKeysServed(ctx, req.At, shardapi.PrefixSpan(req.Locks[0].Index, req.Locks[0].Bytes))
+	}
+	return l.markServed(ctx, req.At)
 }
 
 // holds reports whether a transaction has had its locks ever since they were granted.

@@ -77,7 +77,7 @@ func (l *leader) renew() {
 	}
 	skipping := skippedRenewals(l.host.leasesInUse.Load())
 	r := &renewal{
-		ReadLeaseEnd:   max(l.highest, now.Latest.Add(l.leaseSpan+time.Duration(skipping)*renewalPeriod), l.servesUntil),
+		ReadLeaseEnd:   max(l.latestServed(), now.Latest.Add(l.leaseSpan+time.Duration(skipping)*renewalPeriod), l.servesUntil),
 		OldestAccepted: now.Earliest.Add(-attemptLifetime),
 		GCLimits:       l.host.limits(),
 	}

@@ -299,7 +299,7 @@ func (p *Parent) Seal(ctx context.Context) error {
 			return ErrTooManyLocks
 		}
 		next := l.state.split
-		next.SealedAt = max(l.highest, next.CaughtUp)
+		next.SealedAt = max(l.latestServed(), next.CaughtUp)
 		l.locks.InterruptAll() // the waiters ask again, and so find the children
 		return l.logSplitState(ctx, next)
 	})
@@ -321,7 +321,7 @@ func (p *Parent) Rewind(ctx context.Context, firstChild base.ShardID, sealedAt b
 		if err := l.awaitIntents(ctx, inFlight); err != nil {
 			return err
 		}
-		at := max(l.highest, l.state.split.SealedAt, sealedAt)
+		at := max(l.latestServed(), l.state.split.SealedAt, sealedAt)
 		return l.logSplitState(ctx, SplitState{FirstChild: firstChild, CaughtUp: at, Resume: new(store.Position), SealedAt: at})
 	})
 }
