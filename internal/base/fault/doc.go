@@ -78,6 +78,7 @@
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.confirm-first: Its writes have the time confirmed before their first call, as under format version 6.
+//   - table.keep-rows: Its blocks hand no row on before their prepares.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk.

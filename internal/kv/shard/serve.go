@@ -86,6 +86,7 @@ func (h *Host) handleRequests() {
 	shardapi.IsLeaderMethod.Handle(t, h.serveIsLeader)
 	resolveMessage.Handle(t, h.serveResolve)
 	releaseMessage.Handle(t, h.serveRelease)
+	handOnMessage.Handle(t, h.serveHandOn)
 }
 
 // Resolve tells the leaders of some shards, all on the given node, an attempt's

@@ -264,6 +264,12 @@ func (t *Table[T]) handOn(l *lock[T]) {
 // ReleaseWritten moves the holder of one row's lock to the stage Written, with the row that it writes.
 func (t *Table[T]) ReleaseWritten(txn T, row []byte) { t.advance(txn, Written, row) }
 
+// MayReleaseWritten reports whether a transaction is working, and may use a row's lock, which is the only one that it holds.
+func (t *Table[T]) MayReleaseWritten(index base.IndexID, key []byte, txn T) bool {
+	h, l := t.byHolder[txn], t.byKey[lockKey{index, string(key)}]
+	return h != nil && h.stage == working && len(h.locks) == 1 && h.locks[0] == l && l.blocker(txn, Written) == nil
+}
+
 // ReleasePrepared moves a holder to the stage Prepared.
 func (t *Table[T]) ReleasePrepared(txn T) { t.advance(txn, Prepared, nil) }
 
