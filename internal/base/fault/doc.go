@@ -32,6 +32,7 @@
 //   - clock.suspended: Its raw clock stands still, and its boot clock jumps ahead, as after a suspension.
 //   - clock.keep-members: As the timekeeper, it is late for ever in giving the time quorum other members.
 //   - clock.relays: It asks the time quorum through a relay, however small the cluster is.
+//   - clock.two-relays: Its group has two relays, as beyond 128 nodes.
 //   - clock.stand-still: Its time stays where it was when this was first on, as when the time quorum is ahead of its sample.
 //   - clock.long-lead: It reads keys 30 ms ahead of a snapshot whose round is under way, as if that were very slow.
 //   - clock.stepped: Its wall clock steps forward by 50 ms.

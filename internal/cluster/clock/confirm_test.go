@@ -446,6 +446,22 @@ func TestARelayAnswersFromARoundOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestOneRelayOfTwoIsEnough(t *testing.T) {
+	s := startHandSet(t, 8)
+	s.setBack(time.Minute, 6, 7, 8)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	stalled := &s.clocks[6].rounds.mu
+	stalled.Lock()
+	defer stalled.Unlock()
+	for _, asked := range []relays{{6, 7}, {7, 6}} {
+		passed := s.pass(1)
+		if got, ok := s.clocks[8].askRelays(ctx, asked, 0); !ok || got.high <= passed {
+			t.Fatalf("%v behind: %v", passed.Sub(got.high), ok)
+		}
+	}
+}
+
 func TestANewTimekeeperDoesNotWaitForADeadNode(t *testing.T) {
 	c := startCluster(t)
 	c.awaitConfirmed(1)

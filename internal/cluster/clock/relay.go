@@ -12,6 +12,7 @@ import (
 
 // In a large and busy cluster the members could not answer every node. So the nodes form groups, by their IDs. A round
 // may be one call to the group's relay, which answers from a round of its own that began later. schedule.go says when.
+// A relay that stalls would hold up its whole group, so the largest groups have two, and a round calls both.
 // Any node can be a relay, so nodes need not agree on who is.
 const (
 	// maxGroupSize bounds a relay's callers. At 400 nodes a member then has about as many. A cluster that is
@@ -34,27 +35,58 @@ func (r *relayReply) Wire(c *wire.Codec) {
 	r.high.Wire(c)
 }
 
-// chooseRelay returns the first node of this one's group that has not failed it of late, or 0 if that is this node, or if
-// the round may use none. Members are passed over, as they have work enough.
-func (c *Clock) chooseRelay(r *round) base.NodeID {
+// relays are the nodes that a round calls in place of the members. The second is 0 if there is one, and both are if there is none.
+type relays [2]base.NodeID
+
+// chooseRelays returns the first nodes of this one's group that have not failed it of late. It returns none if this is among
+// them, or if the round may use none. Members are passed over, as they have work enough.
+func (c *Clock) chooseRelays(r *round) relays {
 	self, v := c.transport.Self(), c.view.Load()
 	if _, isMember := v.find(self); r.direct || isMember {
-		return 0
+		return relays{}
 	}
-	return firstOfGroup(self, c.rounds.schedule.groupSize, func(node base.NodeID) bool {
+	return c.rounds.schedule.relaysOf(self, func(node base.NodeID) bool {
 		_, isMember := v.find(node)
 		shunned := c.relayShunnedUntil[node%maxGroupSize].Load()
 		return isMember || c.fleet.Leaving(node) || shunned != 0 && int64(rawtime.Now()) < shunned
 	})
 }
 
-func firstOfGroup(self base.NodeID, groupSize int, unfit func(base.NodeID) bool) base.NodeID {
-	for node := max(self-self%base.NodeID(groupSize), 1); node < self; node++ {
-		if !unfit(node) {
-			return node
+func (s *schedule) relaysOf(self base.NodeID, unfit func(base.NodeID) bool) (chosen relays) {
+	wanted, found := s.relaysPerGroup(), 0
+	for node := max(self-self%base.NodeID(s.groupSize), 1); node < self; node++ {
+		if unfit(node) {
+			continue
+		}
+		chosen[found], found = node, found+1
+		if found == wanted {
+			return chosen
 		}
 	}
-	return 0
+	return relays{}
+}
+
+// askRelays takes the first answer. Each is from a round that began after the call, so either will do.
+func (c *Clock) askRelays(ctx context.Context, asked relays, raise base.Timestamp) (tally, bool) {
+	if asked[1] == 0 {
+		return c.askRelay(ctx, asked[0], raise)
+	}
+	deadline, _ := ctx.Deadline()
+	answers := make(chan tally, len(asked))
+	for _, relay := range asked {
+		go func() {
+			ctx, cancel := context.WithDeadline(context.Background(), deadline) // to cancel the slower call would take a packet
+			defer cancel()
+			t, _ := c.askRelay(ctx, relay, raise)
+			answers <- t
+		}()
+	}
+	for range asked {
+		if t := <-answers; t.answers > 0 {
+			return t, true
+		}
+	}
+	return tally{}, false
 }
 
 func (c *Clock) askRelay(ctx context.Context, relay base.NodeID, raise base.Timestamp) (tally, bool) {

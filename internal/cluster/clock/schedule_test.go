@@ -16,7 +16,7 @@ type play struct {
 
 func playSchedule(s schedule, relay base.NodeID, trip time.Duration, statements int) (p play) {
 	const seconds, step = 4, 50 * time.Microsecond
-	length := func(r *round) time.Duration { return trip * time.Duration(1+2*oneIf(r.relay != 0)) }
+	length := func(r *round) time.Duration { return trip * time.Duration(1+2*oneIf(r.isRelayed())) }
 	began, next, waiting := time.Now(), new(round), 0
 	var flying []*round
 	for at := time.Duration(0); at < seconds*time.Second; at += step {
@@ -33,12 +33,12 @@ func playSchedule(s schedule, relay base.NodeID, trip time.Duration, statements 
 			next.waiters, waiting = next.waiters+1, waiting+1
 		}
 		p.wait += time.Duration(waiting) * step
-		next.relay, next.began = relay, now
+		next.relays, next.began = relays{relay}, now
 		if next.waiters == 0 {
 			continue
 		}
 		if ok, _ := s.admit(next, flying, now); ok {
-			p.direct, p.relayed, p.askedAll = p.direct+oneIf(next.relay == 0), p.relayed+oneIf(next.relay != 0), p.askedAll+oneIf(next.asksAll)
+			p.direct, p.relayed, p.askedAll = p.direct+oneIf(!next.isRelayed()), p.relayed+oneIf(next.isRelayed()), p.askedAll+oneIf(next.asksAll)
 			flying, next = append(flying, next), new(round)
 		}
 	}
@@ -50,7 +50,7 @@ func TestTheMembersGetNoMoreRoundsInALargerCluster(t *testing.T) {
 		for _, nodes := range []int{24, 64, 128, 400, 1000} {
 			s := newSchedule(nodes)
 			s.spareCores = true
-			relays := nodes / s.groupSize
+			relays := nodes / s.groupSize * s.relaysPerGroup()
 			relay, other := playSchedule(s, 0, trip, 5000), playSchedule(s, 1, trip, 5000)
 			if all := relays*relay.direct + (nodes-relays)*other.direct; all > memberRounds*11/10+nodes*2*savedRounds {
 				t.Errorf("%d nodes that are %v apart begin %d rounds a second at the members", nodes, trip, all)

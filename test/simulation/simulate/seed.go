@@ -130,6 +130,9 @@ func (d *design) add(names []string) {
 		if d.Seed%3 == 1 {
 			d.Switches = append(d.Switches, "clock.relays")
 		}
+		if d.Seed%6 == 1 {
+			d.Switches = append(d.Switches, "clock.two-relays")
+		}
 	}
 	if d.upgrade { // so that the first faults meet the switch to the time quorum
 		d.Inverted = false // the earlier version would refuse them
