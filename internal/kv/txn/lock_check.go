@@ -17,7 +17,8 @@ import (
 // was frozen along with the gateway has an older lease, and is asked again at the confirmed time.
 //
 // The snapshot advances to the floor, which may be above At. The shard has promised nothing between the two, so the
-// answer stands only for keys that the transaction now keeps others from changing.
+// answer stands only for keys that the transaction now keeps others from changing. If it leaves one unchanged, another may
+// yet commit it below the floor. So the statement must not show its snapshot.
 
 // askBesideCheck makes a call for locks. It reports false if the reply must not be used, though its locks may have been granted.
 func (t *Txn) askBesideCheck(ctx context.Context, m method[shardapi.LockRequest, shardapi.LockReply], req *shardapi.LockRequest) (_ *shardapi.LockReply, holds bool, _ error) {

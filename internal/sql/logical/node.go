@@ -336,13 +336,16 @@ type Description struct {
 	HasEffects     bool  // it is volatile for another reason than that
 	MaySet         bool  // outside its subqueries, it calls something that could change a setting
 	NeedsTime      bool  // it calls one of timeFunctions
+	ShowsSnapshot  bool  // it calls one of snapshotFunctions
 	// Arbitrary says that its rows can depend on the order in which tables are read, as they do when
 	// a LIMIT or a row_number meets ties. Parts of two runs then need not make up the result of any one.
 	Arbitrary bool
 }
 
 // timeFunctions read no table, but are right only if the node's time is. They show the snapshot, or rely on a server's lease.
-var timeFunctions = []string{"nextval", "pg_sequence_last_value", "pg_export_snapshot", "ledgerline.snapshot"}
+var timeFunctions = append([]string{"nextval", "pg_sequence_last_value"}, snapshotFunctions...)
+
+var snapshotFunctions = []string{"pg_export_snapshot", "ledgerline.snapshot"}
 
 // Describe walks a tree. It need not enter subqueries: what they read of the tree is in their arguments.
 func Describe(root Node) Description {
@@ -373,6 +376,9 @@ func (d *Description) add(node Node) {
 		})
 		d.NeedsTime = d.NeedsTime || e.Contains(func(part *expr.Expr) bool {
 			return part.Op == expr.Call && slices.Contains(timeFunctions, part.Func.Name)
+		})
+		d.ShowsSnapshot = d.ShowsSnapshot || d.NeedsTime && e.Contains(func(part *expr.Expr) bool {
+			return part.Op == expr.Call && slices.Contains(snapshotFunctions, part.Func.Name)
 		})
 	}
 	switch node := node.(type) {

@@ -74,6 +74,8 @@ type Plan struct {
 	UsesTables bool
 	// NeedsTime is set if it uses tables, or relies on the node's time in another way. Otherwise it can run without the time quorum.
 	NeedsTime bool
+	// MayShowSnapshot is set if it may use its snapshot as a value.
+	MayShowSnapshot bool
 	// HasEffects is set if it writes, or calls a volatile function.
 	HasEffects bool
 	// Offline is set if a table is being truncated or dropped. The plan must not run.
@@ -306,8 +308,9 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	p.subqueries, p.plan.Subplans = builder.Subqueries, make([]*Subplan, len(builder.Subqueries))
 	described := logical.Describe(result.Node)
 	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, p.plan.NeedsTime || described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
-	p.keepsSettings = !described.MaySet
+	p.keepsSettings, p.plan.MayShowSnapshot = !described.MaySet, described.ShowsSnapshot
 	for _, sub := range builder.Subqueries {
+		p.plan.MayShowSnapshot = p.plan.MayShowSnapshot || sub.NeedsTime
 		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
 	}
