@@ -214,7 +214,7 @@ func TestRecoveryFindsACommitThatTheRowsShardHasDecided(t *testing.T) {
 	h.mustPrepare(1, Write{Key: entryOf(100), Op: Delete})
 	headAt := v.prepareHead()
 	ahead := headAt.Add(80 * time.Millisecond)
-	must(v.readAt(2, ahead, key(2, "any"))) // so that the next prepare has the highest timestamp
+	must(v.readAt(2, ahead, entryOf(101))) // so that the next prepare has the highest timestamp
 	other := h.prepare(2, put(entryOf(101), "here"))
 	h.gateway.host.Resolve(v.Leader(0), []base.ShardID{0}, shardapi.Outcome{ID: h.ID, PrepareResult: other.PrepareResult})
 	v.commitHeadAt(headAt)
