@@ -16,7 +16,7 @@ The round also raises the registers to the present, so it is the commit wait for
 
 **`COMMIT` hands a contended block's rows on before its round** ([`table/hand_on.go`](../internal/table/hand_on.go)), by a one-way message with each new row. This needs no rule of safety, since a tentative row promises nothing.
 
-No round is dropped, and the prepares still follow one. A statement whose snapshot cannot advance, because its schema has been replaced, runs again with its writes undone. It keeps the row lock that it took, as it would after a race with that DDL.
+No round is dropped, and the prepares still follow one. A statement whose snapshot cannot advance, because its schema has been replaced, runs again with its writes undone. It keeps the row lock that it took. The first version rolled a lone statement back, but then the row's next writers would have lost the update that they had built on, because of an index change.
 
 | Left to confirm first | Why |
 |---|---|

@@ -57,7 +57,7 @@ const (
 	undoNothing     undo = iota
 	undoSnapshot         // the snapshot, if the attempt has taken it
 	undoWrites           // what the statement has written, and done to its session
-	undoQuery            // the transaction, if the statement has begun it, and otherwise the statement's writes
+	undoQuery            // the statement's writes, and the transaction if the statement has begun it and locked nothing
 	undoAllButLocks      // the transaction but for its row locks, and what the statement has done to its session
 	undoAll              // the same with the locks; the statement then waits for its retryTurn
 )
@@ -114,7 +114,8 @@ func (s *Session) mayWriteAgain(r *statementRun, failure error) bool {
 // judge is given the outcome of an attempt to answer the client, since an error is an answer too. It returns why the
 // statement must run again, or else the outcome that the client gets.
 func (s *Session) judge(ctx context.Context, r *statementRun, outcome error) (restart, error) {
-	why, err := s.unconfirmed(ctx, &r.query, r.portal.sent, outcome)
+	// An autocommit write may lose its table locks after it has had effects. The rules for conflicts deal with that.
+	why, err := s.unconfirmed(ctx, &r.query, r.portal.sent || r.writes && r.autocommit, outcome)
 	if why != noRestart || err == nil {
 		return why, nil
 	}
@@ -155,9 +156,9 @@ func (s *Session) undo(ctx context.Context, r *statementRun, why restart) {
 		b.keepChannelActions(r.write.channels)
 	case undoQuery:
 		r.query.begun = true
-		if r.query.first {
+		if r.query.first && (b.txn == nil || !b.txn.MayHoldLocks()) {
 			b.rollbackWrites()
-		} else {
+		} else { // it keeps its place at a row, whose next writers may have built on its update
 			b.txn.RollbackTo(r.query.writes)
 		}
 		s.variables.drawn.Remembered = r.before.drawn
