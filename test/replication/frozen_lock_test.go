@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,7 +17,8 @@ func TestALockFromAFrozenLeaderShowsNoOldRow(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Flags: []string{"--lease", "120s", "--etcd", "http://" + controltest.Start(t).Address}})
 	first := c.Node(1).Connect()
 	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
-	for _, trusting := range []bool{false, true} {
+	// play reports what the update has returned, and whether the gateway has asked for its lock again.
+	play := func(trusting bool) (got string, askedAgain bool) {
 		var leader int
 		var replicas []int
 		testcluster.Eventually(t, "the shard to have a leader", func() error {
@@ -39,6 +41,8 @@ func TestALockFromAFrozenLeaderShowsNoOldRow(t *testing.T) {
 		testcluster.Eventually(t, "an update without the frozen leader", func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
 
 		locked, shown := gateway.Point("txn.locked-unconfirmed"), make(chan string, 1)
+		again := gateway.Point("txn.locking-again")
+		before := again.Hits()
 		locked.HoldNext()
 		locker.Do("BEGIN")
 		go func() { shown <- fmt.Sprint(locker.TryRows("EXECUTE locking")) }()
@@ -46,11 +50,26 @@ func TestALockFromAFrozenLeaderShowsNoOldRow(t *testing.T) {
 		gateway.SetFault("clock.stand-still", false)
 		freeze(false)
 		locked.Release()
-		if got, want := <-shown, map[bool]string{false: "[11] <nil>", true: "[10] <nil>"}[trusting]; got != want {
-			t.Errorf("with txn.trust-early-lock %v, the update returns %s, want %s", trusting, got, want)
-		}
+		got = <-shown
 		locker.Do("ROLLBACK")
+		return got, again.Hits() > before
 	}
+	// The leadership may move just before the freeze, and the gateway then goes straight to a sound leader.
+	testcluster.Eventually(t, "a frozen leader's answer to be refused", func() error {
+		got, askedAgain := play(false)
+		if got != "[11] <nil>" {
+			t.Fatalf("an update that began after the row was set to 1 adds 10, and returns %s", got)
+		} else if !askedAgain {
+			return errors.New("the gateway has not asked it")
+		}
+		return nil
+	})
+	testcluster.Eventually(t, "the old row to show without that rule", func() error {
+		if got, _ := play(true); got != "[10] <nil>" {
+			return fmt.Errorf("the update returns %s", got)
+		}
+		return nil
+	})
 }
 
 // The statement has buffered its row when it finds that its snapshot is behind, and that its schema has been replaced.

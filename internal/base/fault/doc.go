@@ -180,6 +180,7 @@
 //   - txn.advance-snapshot, txn.stale-snapshot: A query's first read is to advance its snapshot, or the query must run again.
 //   - clock.round: A round of the time quorum has begun, and has asked nobody yet.
 //   - txn.locked-unconfirmed: A call for locks has returned, and the round beside it may not have.
+//   - txn.locking-again: That round has shown that the answer may be old.
 //   - txn.gc-asked, txn.gc-published: The nodes have been asked about a new GC safe point, or its round has ended.
 //   - txn.awaiting-safe-point: The import of a snapshot waits for the end of that round.
 //   - txn.compared: Held shards have been compared with all others, and any loss has been announced.
