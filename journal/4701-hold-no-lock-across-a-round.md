@@ -6,7 +6,7 @@ Subject: Time.
 ## The problem
 
 Each statement of a block waited for a round, and only then asked for its lock. `COMMIT` waited for another before its prepares. So a block over two rows held the first for eight one-way delays, and the second for four.
-The target's busiest order gets 75 such blocks a second, and on 18 borrowed VMs its queue then grew to seconds. Between zones, ten inserts in a block took 28 round trips. [Journal 1940](1940-let-the-first-read-advance-the-snapshot.md) had left this open.
+The target's busiest order gets 75 such blocks a second, and on 18 borrowed VMs its queue then grew to seconds. Between zones, ten inserts in a block took 28 round trips. [Journal 1940](1940-advance-a-snapshot-at-its-first-read.md) had left this open.
 
 ## The decision
 
