@@ -20,7 +20,7 @@ No round is dropped, and the prepares still follow one. A statement whose snapsh
 
 | Left to confirm first | Why |
 |---|---|
-| Other isolation levels; blocks with DDL, advisory locks or lost locks; statements with routines | They cannot run again unseen. A volatile function other than `nextval` waits for the confirmation by itself. |
+| Other isolation levels; blocks with DDL, advisory locks or lost locks; statements with routines | They cannot run again unseen. A volatile function, or a draw from a sequence, waits for the confirmation by itself. |
 | Writes of many rows | One round is nothing to them. |
 | A statement that shows its snapshot | The shard has marked the key at the request's time, and not at the floor. If the transaction leaves the row unchanged, another may commit between the two. |
 
@@ -55,6 +55,12 @@ So `TestALockFromAFrozenLeaderShowsNoOldRow` plays that order with `txn.trust-ea
 | Hand a fresh version out as tentative | The lock's own round now covers its commit wait. |
 | Hand on several rows of one shard | A holder has one stage and one row in the lock table. With hundreds of shards the case is rare. |
 | Answer a lone read by key from the lease in the same way, with no lead | Nothing keeps the key from a commit below the floor. An old snapshot could then show that commit without a later one that was acknowledged before the read began. A lock does keep it, for as long as it is held. |
+
+## A wrong guess
+
+The first version let `nextval` run before the confirmation, in the belief that a sequence's server confirms the time itself. It does not: it compares its lease with the caller's time.
+An independent check froze a server with its clock, and inserts that began after id 33 had been returned got 5 to 8, which breaks Q3. Twenty-three seeds of the simulation had passed.
+The rule is that *whatever* a statement does by the node's clock waits for the round, unless the round's floor is checked against it afterwards. So an insert with a serial key gains nothing from this entry. A reply with the server's lease end would give it that.
 
 ## Found on the way
 

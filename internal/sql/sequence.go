@@ -44,6 +44,9 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 	if !visible { // a hidden row id needs no order
 		return sequences.Next(env.Context, sequence)
 	}
+	if err := v.block.txn.SettleConfirmation(env.Context); err != nil { // the server's lease is compared with this node's time
+		return 0, err
+	}
 	// A setval holds for a running statement too. A node without a lease may have missed one.
 	leases := v.block.engine.Leases
 	if leases.Check() != nil {

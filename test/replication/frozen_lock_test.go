@@ -72,10 +72,30 @@ func TestALockFromAFrozenLeaderShowsNoOldRow(t *testing.T) {
 	})
 }
 
+// A sequence's server judges its own lease by the caller's time. So one that was frozen would give a value from its old block.
+func TestAnInsertDrawsOnlyOnceItsTimeIsConfirmed(t *testing.T) {
+	s := startSleeper(t)
+	s.other.Do("CREATE TABLE u (id serial PRIMARY KEY)")
+	const insert = "INSERT INTO u DEFAULT VALUES"
+	s.other.Do(insert)
+	s.conn.Do(insert)
+	round := s.Point("clock.round")
+	round.Hold()
+	result := s.conn.Go(insert)
+	round.AwaitHeld()
+	if drawn := s.other.Int("SELECT nextval('u_id_seq')"); drawn != 3 {
+		t.Errorf("the next value is %d, while the third insert waits for its round", drawn)
+	}
+	round.Release()
+	if err := <-result; err != nil {
+		t.Error(err)
+	}
+}
+
 // The statement has buffered its row when it finds that its snapshot is behind, and that its schema has been replaced.
 func TestAWriteThatRunsAgainAfterItsRoundWritesOnce(t *testing.T) {
 	s := startSleeper(t)
-	s.other.Do("CREATE TABLE u (id serial PRIMARY KEY, v int)")
+	s.other.Do("CREATE TABLE u (v int)")
 	for i, before := range []string{"SELECT 1", "BEGIN", "BEGIN; INSERT INTO t VALUES (1)"} {
 		s.conn.Do(before)
 		begun, stale := s.Point("table.statement"), s.Point("txn.stale-snapshot")
@@ -93,7 +113,7 @@ func TestAWriteThatRunsAgainAfterItsRoundWritesOnce(t *testing.T) {
 		}
 		s.conn.Do("COMMIT")
 	}
-	if got := fmt.Sprint(s.other.Rows("SELECT v FROM u ORDER BY id"), s.other.Rows("SELECT id FROM t WHERE id < 100")); got != "[0 1 2] [1]" {
+	if got := fmt.Sprint(s.other.Rows("SELECT v FROM u ORDER BY v"), s.other.Rows("SELECT id FROM t WHERE id < 100")); got != "[0 1 2] [1]" {
 		t.Errorf("the tables have %s", got)
 	}
 }

@@ -20,7 +20,7 @@ var repeatable = []string{
 // noteEffects makes a function tell its session of its lasting effects. One that returns false has had none.
 // It also makes the function wait until the statement's time is confirmed.
 func noteEffects(f *expr.Func) {
-	if f.Volatility != expr.Volatile || f.Name == "nextval" {
+	if f.Volatility != expr.Volatile {
 		return
 	}
 	eval, lasts := f.Eval, !slices.Contains(repeatable, f.Name) && !advisoryLocks[f.Name].Transaction
