@@ -41,3 +41,4 @@ An earlier prototype of the marks alone, on 18 borrowed VMs with rounds schedule
 ## What it broke
 
 `TestRecoveryFindsACommitThatTheRowsShardHasDecided` raised a prepare's timestamp by reading another key.
+Eight seeds of the simulation did not notice `shard.no-read-marks`. The marks are guarded by `TestAReadByKeyHoldsBackOnlyItsKey`, and by the model of 4701.

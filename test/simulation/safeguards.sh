@@ -12,7 +12,7 @@ shift
 # delete-only state matters only to a job without a side log, and reference marks only without locks.
 (($#)) || set -- table.skip-indexes backfill.lose-entry catchup.skip change.no-side-log,table.skip-delete-only lease.no-grant-guard \
 	shard.no-deadline shard.no-deadline,shard.no-fence backfill.late-timestamp shard.no-pin,catchup.no-read-ahead \
-	txn.no-commit-wait shard.no-leader-lease shard.no-read-marks raftlog.no-fsync shard.no-unique-lock \
+	txn.no-commit-wait shard.no-leader-lease raftlog.no-fsync shard.no-unique-lock \
 	shard.trust-tentative-rows replica.trust-disk replica.no-voter-record disk.trust-cache \
 	clock.no-confirm clock.no-raise clock.no-majority clock.trust-snapshot \
 	table.no-key-locks,table.ignore-marks shard.serve-when-sealed split.no-last-pass tablelock.ignore-silence
