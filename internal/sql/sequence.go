@@ -62,6 +62,9 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 }
 
 func (v *variables) LastValue(env *expr.Env, sequence *catalog.Sequence) (value int64, called bool, err error) {
+	if err := v.block.txn.SettleConfirmation(env.Context); err != nil { // as in Draw
+		return 0, false, err
+	}
 	v.giveBack()
 	return v.block.engine.Sequences.Last(env.Context, sequence)
 }

@@ -22,6 +22,7 @@
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
 //   - net.delay: All that it sends to other nodes is up to 50 ms late.
+//   - net.judged-slow: It takes itself for much slower than its peers, whatever they say.
 //   - disk.volatile: Set from the start: what it has not synced is lost when it is killed, as in a power cut.
 //   - disk.slow: Each sync takes up to 200 ms.
 //   - disk.hung: No sync returns.
@@ -48,6 +49,7 @@
 //     The rest of the node goes on.
 //   - replica.long-election-timeout: Set from the start: its replicas wait 30 s before an election, so a leader changes
 //     only by a leadership transfer.
+//   - replica.hasty-splits: One measurement, and any rate of requests, is enough for it to split a shard for its load.
 //   - pgwire.no-drain-timeout: When it is stopped, it waits longer for its clients.
 //   - placement.stale: Its copy of the shard map no longer changes.
 //   - node.cannot-lead: It transfers all its leaderships to its peers.

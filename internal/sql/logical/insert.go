@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -37,7 +38,8 @@ func (b *Builder) insert(s *pg.InsertStmt) (Result, error) {
 		switch {
 		case column.Identity != catalog.NoIdentity && s.Override == pg.OverridingKind_OVERRIDING_USER_VALUE && err == nil:
 			continue
-		case column.Identity == catalog.IdentityAlways && s.Override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE && !allDefault(s, i):
+		case column.Generated != nil && err == nil && !allDefault(s, i),
+			column.Identity == catalog.IdentityAlways && s.Override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE && !allDefault(s, i):
 			return Result{}, alwaysGenerated("cannot insert a non-DEFAULT value into column %q", column)
 		case err != nil:
 			return Result{}, err
@@ -60,7 +62,20 @@ func (b *Builder) insert(s *pg.InsertStmt) (Result, error) {
 			}
 		}
 	}
-	return b.returning(insert, s.ReturningList, target.scope)
+	return b.returning(insert, s.ReturningList, b.withXmax(insert, s, target.scope))
+}
+
+// withXmax offers RETURNING the system column by which clients tell whether an upsert has inserted or updated a row.
+func (b *Builder) withXmax(insert *Insert, s *pg.InsertStmt, scope bind.Scope) bind.Scope {
+	const name = "xmax"
+	isXmax := func(ref *pg.ColumnRef) bool { return ref.Fields[len(ref.Fields)-1].GetString_().GetSval() == name }
+	if insert.Conflict == nil || scope.HasColumn(name) || !slices.ContainsFunc(s.ReturningList, func(n *pg.Node) bool { return syntax.Contains(n, isXmax) }) {
+		return scope
+	}
+	relation := scope[0]
+	insert.Xmax = []int{b.binder.NewColumn(relation.Name, name, datum.XID.Type())}
+	relation.Columns = append(slices.Clip(relation.Columns), bind.Column{Name: name, Type: datum.XID.Type(), Slot: insert.Xmax[0], System: true})
+	return bind.Scope{relation}
 }
 
 // CopyIn builds COPY FROM. The result's Columns are those that the client sends.
@@ -69,11 +84,7 @@ func (b *Builder) CopyIn(name *pg.RangeVar, names []string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	var named []*pg.ResTarget
-	for _, name := range names {
-		named = append(named, &pg.ResTarget{Name: name, Location: -1})
-	}
-	columns, err := targetColumns(scan.Table, named)
+	columns, err := CopiedColumns(scan.Table, names)
 	if err != nil {
 		return Result{}, err
 	}
@@ -83,6 +94,19 @@ func (b *Builder) CopyIn(name *pg.RangeVar, names []string) (Result, error) {
 	}
 	insert, err := b.newInsert(scan, &Feed{input.IDs}, given)
 	return Result{Node: insert, Columns: input.Columns}, err
+}
+
+// CopiedColumns returns those of a COPY of a table: the named ones, or else all that are not generated.
+func CopiedColumns(t *catalog.Table, names []string) ([]*catalog.Column, error) {
+	var named []*pg.ResTarget
+	for _, name := range names {
+		if slot, ok := t.Column(name); ok && t.Columns[slot].Generated != nil {
+			return nil, pgerr.New(pgerr.InvalidColumnReference, "column %q is a generated column", name).WithDetail("Generated columns cannot be used in COPY.")
+		}
+		named = append(named, &pg.ResTarget{Name: name, Location: -1})
+	}
+	columns, err := targetColumns(t, named)
+	return slices.DeleteFunc(columns, func(c *catalog.Column) bool { return !c.IsCopied() }), err
 }
 
 // newInsert gives its default to each column that is not given.

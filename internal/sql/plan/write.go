@@ -134,8 +134,15 @@ func (p *planner) modify(node *logical.Modify, n need) relation {
 	modify := &Modify{Scan: path.scan, Condition: p.lower(expr.NewAnd(kept...), r.slots), Set: p.lowerAssignments(node.Set, r.slots), Single: path.single}
 	// A pushed-down update commits by itself, so it must be all that the statement does.
 	modify.ByKey = path.single && path.scan.Index.Primary && len(kept) == 0 && every(logical.Assigned(modify.Set), pushable) &&
-		len(p.subqueries) == 0 && !p.hasWith && len(scan.Table.Triggers)+len(p.plan.Routines) == 0
+		len(p.subqueries) == 0 && !p.hasWith && len(scan.Table.Triggers)+len(p.plan.Routines) == 0 && !regenerates(scan.Table, node.Set)
 	return r.with(modify)
+}
+
+// regenerates reports whether an update needs a generated column computed, which a shard does not do.
+func regenerates(t *catalog.Table, set []logical.Assignment) bool {
+	return slices.ContainsFunc(set, func(a logical.Assignment) bool {
+		return t.Columns[a.Slot].Generated != nil || t.GeneratedFrom(a.Slot) != nil
+	})
 }
 
 func (p *planner) lowerAssignments(set []logical.Assignment, slots layout) []logical.Assignment {
@@ -176,7 +183,7 @@ func cannotFail(list []*expr.Expr) bool {
 
 func (p *planner) insert(node *logical.Insert) relation {
 	input := p.build(node.Input, need{}.reading(node.Row...))
-	insert := &Insert{Input: input.node, Table: node.Target.Table, Row: p.lowerAll(node.Row, input.slots)}
+	insert := &Insert{Input: input.node, Table: node.Target.Table, Row: p.lowerAll(node.Row, input.slots), Xmax: node.Xmax != nil}
 	if c := node.Conflict; c != nil {
 		slots := layoutOf(slices.Concat(node.Target.IDs, c.Excluded))
 		arbiters, err := p.arbiters(insert.Table, c)
@@ -186,7 +193,7 @@ func (p *planner) insert(node *logical.Insert) relation {
 		p.fail(err)
 		insert.Conflict = &Conflict{arbiters, p.lowerAssignments(c.Set, slots), p.lower(c.Where, slots)}
 	}
-	return newRelation(insert, node.Target.IDs, input.Estimate)
+	return newRelation(insert, slices.Concat(node.Target.IDs, node.Xmax), input.Estimate)
 }
 
 // arbiters returns the unique indexes that an ON CONFLICT clause is about.
