@@ -133,6 +133,30 @@ func TestTrapLateIngest(t *testing.T) {
 	c.checkReplica(slow)
 }
 
+// The slow replica gets the files from the build after all, and does not fetch the entries.
+func TestABuildDoesNotWaitForItsSlowestCopy(t *testing.T) {
+	c, conn := start(t, 1, "backfill.patient-copies")
+	slow := c.Nodes[2]
+	slow.SetFault("node.cannot-lead", true)
+	c.awaitLeaders(conn, fmt.Sprint("leader <> ", slow.ID))
+	receiving := slow.Point("backfill.copy")
+	receiving.Hold()
+	c.hold("backfill.ingested")
+	job := detach(conn)
+	receiving.AwaitHeld()
+	c.release("backfill.ingested")
+	c.awaitJob(conn, job, "done")
+	slow.Point("shard.await-sst-set").AwaitHits(1)
+	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
+
+	receiving.Release()
+	c.auditLeaks()
+	c.checkReplica(slow)
+	if fetched := slow.Point("shard.fetch-sst-set").Hits(); fetched > 0 {
+		t.Errorf("the replica has fetched the entries %d times", fetched)
+	}
+}
+
 // Trap: a half-built index on 100/qty, or a key that is too long, fails a
 // user's write. It must fail the job, whether the build or the write finds it.
 func TestTrapBadRowFailsTheJob(t *testing.T) {

@@ -79,6 +79,7 @@
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
+//   - backfill.patient-copies: A copy of an SST set is not given up for making no progress.
 //   - spool.spill: All its temporary data goes to disk, and a build's entries go to other nodes in feeds.
 //   - store.flush-scans: A build's or a check's scan flushes the memtable, as it must when it cannot read that apart from
 //     the files.
@@ -185,6 +186,7 @@
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.
 //   - backfill.feed, backfill.feed-failed: A node is about to feed entries to a sort on another; that one falls back to pages.
+//   - backfill.copy, shard.await-sst-set: A replica is about to receive an SST set; its log waits for that copy.
 //   - backfill.duplicates-scan: It reads the whole index.
 //   - change.queued: A job is queued.
 //   - change.rebuilding: The migration is about to try the rebuild of an index.

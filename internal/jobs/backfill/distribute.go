@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,15 +20,22 @@ const (
 	// maxDeliveries is how many times a load tries to copy its files to the replicas. Then the
 	// task fails, and its next try writes the files again.
 	maxDeliveries = 20
-	// Once enough replicas have the files, the copies to the others get a grace period: as long as
-	// the copying has taken so far, and at least minCopyGrace. It is renewed while they receive a
-	// file in each period. That is worth the wait, because a replica that misses the files must
-	// fetch the entries later, which takes several times as long, and appends nothing to its log
-	// meanwhile.
-	minCopyGrace = 3 * time.Second
+	// Once enough replicas have the files, the load waits for the others for half as long as the copying has taken so
+	// far, and at least minCopyGrace. That is worth a short wait, because a replica that lacks the files when the log
+	// records them appends nothing until it has them.
+	minCopyGrace = 250 * time.Millisecond
 	// replicasPoll is how often a delivery that waits looks whether the shard has another leader, or other replicas.
 	replicasPoll = 2 * time.Second
 )
+
+// stallTimeout is how long a copy that the load has not waited for may make no progress. Until then it is preferred to
+// the replica's fetching the entries, which takes several times as long.
+func stallTimeout() time.Duration {
+	if fault.On("backfill.patient-copies") {
+		return time.Hour
+	}
+	return 3 * time.Second
+}
 
 var errTooFewHolders = errors.New("too few replicas have the entries")
 
@@ -99,17 +106,65 @@ func (w *worker) refreshHolders(p sstSet, h *holders, nodes []base.NodeID) {
 	}
 }
 
-// distribute has the replicas ingest the files of an SST set, and then records it in the Raft log.
-func (w *worker) distribute(p sstSet, files []string) (err error) {
+// A delivery is the copies of one SST set. Unlike its task, it may outlast the job.
+type delivery struct {
+	set     sstSet
+	dir     string // which it removes when it ends
+	files   []string
+	ctx     context.Context
+	cancel  context.CancelFunc
+	copying map[base.NodeID]bool
+	ended   chan copyOutcome
+	sent    atomic.Int64 // bytes
+}
+
+type copyOutcome struct {
+	node base.NodeID
+	err  error
+}
+
+// end waits for the copies that are under way, and removes the files.
+func (d *delivery) end() {
+	for range len(d.copying) {
+		<-d.ended
+	}
+	d.cancel()
+	_ = os.RemoveAll(d.dir) // or else the node's next start does
+}
+
+// endLater lets the copies go on in the background, for as long as they make progress. It reports false if the Service is closing.
+func (s *Service) endLater(d *delivery) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	go cancelWhenStalled(d.ctx, d.cancel, &d.sent, stallTimeout())
+	s.background.Go(d.end)
+	return true
+}
+
+// distribute has the replicas ingest the files of an SST set, and then records it in the Raft log. It takes
+// over the files' directory.
+func (w *worker) distribute(p sstSet, dir string, files []string) (err error) {
 	defer addSince(&w.times.Copying, time.Now())
-	ctx := w.ctx
+	ctx, s := w.ctx, w.local.service
+	d := &delivery{set: p, dir: dir, files: files, copying: make(map[base.NodeID]bool), ended: make(chan copyOutcome)}
+	d.ctx, d.cancel = context.WithCancel(s.ctx)
+	recorded := false
+	defer func() {
+		if !recorded || len(d.copying) == 0 || !s.endLater(d) {
+			d.cancel()
+			d.end()
+		}
+	}()
 	have := make(map[base.NodeID]bool)
 	for range maxDeliveries {
 		var h *holders
 		if h, err = w.findReplicas(have); err != nil {
 			return err
 		}
-		if err = w.deliver(h, p, files); err == nil {
+		if err = w.deliver(h, d); err == nil {
 			fault.Reach("backfill.ingested")
 			err = w.markIngested(p, h)
 		}
@@ -118,6 +173,7 @@ func (w *worker) distribute(p sstSet, files []string) (err error) {
 		}
 		async.Sleep(ctx, retryPause)
 	}
+	recorded = err == nil
 	return err
 }
 
@@ -132,55 +188,51 @@ func (w *worker) markIngested(p sstSet, h *holders) error {
 	return w.Txns.MarkIngested(w.ctx, p.Shard, p.Index)
 }
 
-// deliver copies the files to all the replicas that lack them, side by side. It returns nil if enough
-// have them afterwards. A copy that is needed may take any time, so deliver keeps asking which are needed.
-func (w *worker) deliver(h *holders, p sstSet, files []string) error {
-	ctx, cancel := context.WithCancel(w.ctx)
-	defer cancel()
+// deliver copies the files to all the replicas that lack them, side by side. It returns nil once enough have
+// them, and may leave other copies under way. A copy that is needed may take any time, so deliver keeps asking which are needed.
+func (w *worker) deliver(h *holders, d *delivery) error {
 	began := time.Now()
-	type outcome struct {
-		node base.NodeID
-		err  error
-	}
-	copying, ended := make(map[base.NodeID]bool), make(chan outcome)
-	var filesSent atomic.Int64
 	startCopies := func() {
 		for _, node := range h.replicas {
-			if !h.have[node] && !copying[node] {
-				copying[node] = true
+			if !h.have[node] && !d.copying[node] {
+				d.copying[node] = true
 				go func() {
-					ended <- outcome{node, contain.Run(func() error { return w.copyTo(ctx, node, p, files, &filesSent) })}
+					d.ended <- copyOutcome{node, contain.Run(func() error { return w.local.copyTo(d.ctx, node, d) })}
 				}()
 			}
 		}
 	}
-	beginGrace := sync.OnceFunc(func() { go cancelWhenStalled(ctx, cancel, &filesSent, max(time.Since(began), minCopyGrace)) })
+	var grace <-chan time.Time
 	failure := errTooFewHolders
-	for startCopies(); len(copying) > 0; {
-		if h.enough() {
-			beginGrace()
+	for startCopies(); len(d.copying) > 0; {
+		if h.enough() && grace == nil {
+			grace = time.After(max(time.Since(began)/2, minCopyGrace))
 		}
 		select {
-		case o := <-ended:
-			delete(copying, o.node)
+		case o := <-d.ended:
+			delete(d.copying, o.node)
 			h.have[o.node] = o.err == nil
-			if o.err != nil && !isPermanent(failure) {
+			if o.err != nil {
 				failure = fmt.Errorf("copying entries to node %d: %w", o.node, o.err)
 			}
 			if isPermanent(o.err) {
-				cancel()
+				return failure
 			}
+		case <-grace:
+			return nil
 		case <-time.After(replicasPoll):
-			if h.enough() || ctx.Err() != nil {
+			if h.enough() {
 				continue
 			}
 			if now, err := w.findReplicas(h.have); err == nil {
 				*h = *now
 				startCopies()
 			}
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
 		}
 	}
-	if h.enough() && !isPermanent(failure) {
+	if h.enough() {
 		return nil
 	}
 	return failure

@@ -26,7 +26,12 @@ func (w *worker) load(scanners []base.NodeID) (hasSSTSet bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	defer os.RemoveAll(dir)
+	remove := true
+	defer func() {
+		if remove {
+			_ = os.RemoveAll(dir)
+		}
+	}()
 	var files []string
 	err = w.withEntries(scanners, func() (err error) {
 		files, err = w.writeFiles(dir)
@@ -38,7 +43,8 @@ func (w *worker) load(scanners []base.NodeID) (hasSSTSet bool, err error) {
 	fault.Reach("backfill.written")
 	w.task.delivering.Store(true)
 	defer w.task.delivering.Store(false)
-	return true, w.distribute(p, files)
+	remove = false
+	return true, w.distribute(p, dir, files)
 }
 
 // writeFiles writes the sorted entries into SST files, with the snapshot as their timestamp. Each

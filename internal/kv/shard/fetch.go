@@ -92,6 +92,14 @@ func sideloadOf(entry []byte) (sideload, error) {
 
 // secure makes one try at fetching a set, if this replica needs it.
 func (g *ingester) secure(ctx context.Context, set sideload) error {
+	if ended, expected := g.expected.Load(set.sstSet); expected {
+		fault.Reach("shard.await-sst-set")
+		select {
+		case <-ended.(chan struct{}):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 	g.mu.Lock()
 	needed, err := g.needsLocked(set.sstSet)
 	g.mu.Unlock()
