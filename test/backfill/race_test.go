@@ -123,6 +123,7 @@ func TestTrapLateIngest(t *testing.T) {
 	ingest.Hold()
 	conn.Do(createIndex)
 	ingest.AwaitHeld()
+	slow.Point("shard.ingested").AwaitHits(1) // it has fetched the entries, before a peer could collect any
 
 	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
 	c.eventually("the slow node to collect both versions of each row and entry", func() bool {
