@@ -151,7 +151,7 @@ func clientCommand() *cobra.Command {
 It prints the address that it listens at. Anybody who reaches that can steer the benchmark.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			tuning.SetTimerSlack(command.Context(), startAgain)
+			tuning.SetTimerSlack(command.Context(), tuning.ClientSlack, startAgain)
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
 				return err

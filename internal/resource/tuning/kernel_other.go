@@ -2,7 +2,9 @@
 
 package tuning
 
-func inheritHugeMalloc(int64) {}
-func useHugePages(int64)      {}
-func shortenTimeSlices()      {}
-func raiseTimerSlack() bool   { return false }
+import "time"
+
+func inheritHugeMalloc(int64)            {}
+func useHugePages(int64)                 {}
+func shortenTimeSlices()                 {}
+func raiseTimerSlack(time.Duration) bool { return false }
