@@ -2,7 +2,9 @@ package backfill
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -86,15 +88,18 @@ func TestTheWorkerProcessDiesWithItsNode(t *testing.T) {
 
 // tcpSocketsOf counts the TCP connections that a process holds.
 func tcpSocketsOf(t *testing.T, pid int) (count int) {
-	fs, err := procfs.NewDefaultFS()
+	const inodeField = 9
+	sockets, err := os.ReadFile("/proc/net/tcp")
 	if err != nil {
 		t.Fatal(err)
 	}
-	sockets, _ := fs.NetTCP()
-	process, _ := fs.Proc(pid)
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
 	targets, _ := process.FileDescriptorTargets()
-	for _, socket := range sockets {
-		if slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+	for line := range strings.Lines(string(sockets)) {
+		if slices.Contains(targets, fmt.Sprintf("socket:[%s]", strings.Fields(line)[inodeField])) {
 			count++
 		}
 	}
