@@ -207,6 +207,7 @@ This page is generated. [README.md](README.md) says how.
 | [2140](2140-a-sample-sort-and-short-loops.md) | Sort short entries in one buffer, and spend fewer instructions on a row | current. It changes the sort of [1960](1960-a-build-works-in-batches.md) |
 | [4780](4780-workers-copy-the-files.md) | The worker processes copy an index's files, on sockets that the nodes hand over | current. It changes [250](250-bulk-work-in-a-worker-process.md) |
 | [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
+| [4783](4783-a-load-does-not-wait-for-its-slowest-copy.md) | A load ends soon after a majority has its files, and the other copies go on behind it | current. It changes [78](078-build-sst-files-on-one-replica.md) |
 
 ### Bugs that independent checks found
 
@@ -242,6 +243,7 @@ This page is generated. [README.md](README.md) says how.
 | [2141](2141-keep-other-work-out-of-a-short-build.md) | Keep other work out of a short build, and spread its own | current. It changes the numbers of [1980](1980-idle-priority-with-a-yield.md) |
 | [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
 | [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | current. It changes [1980](1980-idle-priority-with-a-yield.md) |
+| [4784](4784-more-timer-slack.md) | A node's timer slack is 1.5 ms | current. It changes [91](091-wake-fewer-threads.md) and [1941](1941-the-path-from-socket-to-shard.md) |
 
 ## Migrations and DDL in blocks
 
@@ -412,6 +414,9 @@ This page is generated. [README.md](README.md) says how.
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | current |
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
 | [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
+| [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
+| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
+| [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
 
 ### Bugs that independent checks found
 
