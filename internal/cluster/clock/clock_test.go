@@ -94,6 +94,15 @@ func TestTrapDeposedTimekeeperIsReplaced(t *testing.T) {
 	}
 }
 
+// It still reaches etcd, and so could renew its term for ever.
+func TestATimekeeperThatNoNodeReachesIsReplaced(t *testing.T) {
+	c := startCluster(t)
+	next := c.term(0) + 1
+	c.network.Isolate(1, true)
+	c.await(1, next)
+	c.await(2, next)
+}
+
 func TestANodeWithoutEtcdRemembersTheTimekeeper(t *testing.T) {
 	c := startCluster(t)
 	c.planes[2].Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -32,7 +33,9 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// maxIntervalRequests bounds the nodes that are being asked at one time.
 	maxIntervalRequests = 64
-	// A slow timekeeper resigns at most once in resignInterval, in case no other node takes the role.
+	// maxUnprobed outlasts two rounds of every node's probes, and leaves a successor half of sampleLifetime.
+	maxUnprobed = 2 * maxProbeInterval
+	// An unfit timekeeper resigns at most once in resignInterval, in case no other node takes the role.
 	resignInterval = 30 * time.Second
 	// loggedStep is the least step that is worth a warning, and an early write of the limit.
 	loggedStep = 100 * time.Millisecond
@@ -51,6 +54,7 @@ type timekeeperTerm struct {
 func (c *Clock) answerProbe(_ context.Context, from base.NodeID, _ *wire.Empty) (*reading, error) {
 	if from != c.transport.Self() {
 		probesAnswered.Inc()
+		c.probedAt.Store(int64(rawtime.Now()))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -105,6 +109,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	defer async.Spawn(c.reviewMembers)()
 	defer async.Spawn(func(ctx context.Context) { c.recordPoints(ctx, term) })()
 
+	c.probedAt.Store(int64(rawtime.Now()))
 	for pause := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
@@ -129,13 +134,33 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 		c.mu.Unlock()
 		signal(c.probeNow)
 		pause = limitInterval - time.Since(sent) // the headroom counts from then too
-		// Every node's interval is as wide as its round trip to the timekeeper, and so is every commit wait.
-		if c.transport.Slow() && time.Since(c.resignedAt) > resignInterval {
-			slog.Warn("this node is slow, and resigns as the timekeeper")
+		if time.Since(c.resignedAt) <= resignInterval {
+			continue
+		}
+		if why := c.unfitness(ctx); why != "" {
+			slog.Warn("this node resigns as the timekeeper", "because", why)
 			c.resignedAt = time.Now()
 			return
 		}
 	}
+}
+
+// unfitness says why another node would be a better timekeeper, if one would.
+func (c *Clock) unfitness(ctx context.Context) string {
+	// Every node's interval is as wide as its round trip to the timekeeper, and so is every commit wait.
+	if c.transport.Slow() {
+		return "it is slow"
+	}
+	// etcd would let it keep the role for good, while all other nodes lose the time.
+	unheard := func() bool { return rawtime.Now().Sub(rawtime.Instant(c.probedAt.Load())) > maxUnprobed }
+	if len(c.Members()) < 2 || !unheard() {
+		return ""
+	}
+	nodes, _ := c.plane.Nodes(ctx) // or the next turn does
+	if slices.ContainsFunc(nodes, func(n control.Node) bool { return n.Live && n.ID != c.plane.Self() }) && unheard() {
+		return "no other node reaches it"
+	}
+	return ""
 }
 
 func (c *Clock) setTimekeeperTerm(o *timekeeperTerm) {
