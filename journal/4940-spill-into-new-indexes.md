@@ -36,3 +36,17 @@ stores the rows there in small ordinary commits, four at a time. The commit of D
 `ON CONFLICT`; a statement with several writes; a deferred unique constraint in a block; a table that a job is changing.
 Above `READ COMMITTED` a block spills only when it is full, and then cannot read the table again: its snapshot lacks the rows.
 The dead rows of earlier statements stay in the buffer, for `ROLLBACK TO`.
+
+## Speed
+
+These runs are **noisy**: both systems had the same four cores of a loaded machine, which tests were using too. They took
+turns, each with three replicas and fsync, on 500,000 rows of 130 bytes. Ledgerline had six shards.
+
+| Seconds, three runs | PostgreSQL 15 | Ledgerline |
+|---|---|---|
+| `COPY` into an empty table with a primary key | 1.5, 1.6, 1.2 | 3.7, 1.9, 1.9 |
+| `CREATE TABLE AS` from that | 0.9, 0.8, 0.9 | 2.0, 1.4, 1.5 |
+
+So the aim of PostgreSQL's time is missed, by 1.2 to 2.5 times. In a profile of a million rows the gateway took 5.0 s of CPU,
+of which the statement's own goroutine had 2.2 s, and another node 1.9 s. Each replica writes its own SST files, a small one
+for each batch. Larger batches, and files that are built once as in a backfill, have not been tried.

@@ -40,3 +40,21 @@ A stable function that read the table saw earlier batches, and is refused too.
 
 A job reads the primary index, whatever its condition, though only within the condition's range of keys. So expiry scans
 its table once in each interval, on the leaders. Statement-level triggers fire for each batch.
+
+## Speed
+
+These runs are **noisy**, and are those of [4940](4940-spill-into-new-indexes.md): 500,000 rows, four cores shared with tests, and no traffic.
+
+| Seconds, three runs | PostgreSQL 15, one statement | A job at the pace `auto` |
+|---|---|---|
+| `UPDATE t SET n = n + 1` | 3.1, 2.4, 2.2 | 11.2, 3.5, 6.9 |
+| `DELETE FROM t` | 0.7, 0.5, 0.5 | 3.6, 3.2, 2.5 |
+
+The aim of PostgreSQL's time is missed. Two causes are known, and neither has been dealt with:
+
+- **The pace.** In turns, the update took 13.9 and 10.3 s at `auto`, and 4.8 and 5.2 s at `full`. The other work on the
+  cores counts for the governor, and so do the job's own commits. A batch is also charged its elapsed time, with its wait for Raft.
+- **A second read.** Half of a batch's own CPU is the call for locks, which reads each row from Pebble again. A leader that
+  could tell that nothing in the page's span has been written since the snapshot would need no such read.
+
+The harm to traffic has not been measured.
