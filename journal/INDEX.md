@@ -479,6 +479,7 @@ This page is generated. [README.md](README.md) says how.
 | [3004](3004-a-snapshot-lost-between-statements.md) | A block that lost its snapshot between two statements was told not to retry | current |
 | [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
 | [4862](4862-waiters-share-one-copy-of-a-queue.md) | Waiters share one copy of a lock's queue, and clients get a ration of etcd | current |
+| [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | current |
 
 ### Bugs that independent checks found
 
@@ -539,6 +540,7 @@ This page is generated. [README.md](README.md) says how.
 | [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | current |
 | [1791](1791-a-foreign-key-under-changes-of-type-and-index.md) | A change of type keeps a foreign key's values, and the key remembers its index | current |
 | [1882](1882-a-deferred-unique-constraint-is-left-to-the-commit.md) | A deferred unique constraint is left to the commit, and equal NULLs are routed by value | current |
+| [4743](4743-gather-waves-before-locking.md) | Gather the waves of a scan before its rows are fetched and locked | current |
 
 ### Bugs that independent checks found
 
@@ -1173,6 +1175,7 @@ This page is generated. [README.md](README.md) says how.
 | [171](171-avoid-estimate-disk-usage.md) | Avoid Pebble's EstimateDiskUsage, which has a data race | current |
 | [1900](1900-keep-the-layout-and-put-memory-in-front.md) | Keep the store's layout: the newest versions go in memory, and history goes in bulk | current |
 | [1902](1902-sweep-garbage-in-key-order.md) | Sweep garbage in key order, paid for by the writes, and compact where it pays | current |
+| [4940](4940-spill-into-new-indexes.md) | Fill an empty table of any size by spilling into new, private indexes | current |
 
 ## The network
 
@@ -1206,7 +1209,7 @@ This page is generated. [README.md](README.md) says how.
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
-| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and eleven things that did not lower it | current |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
 
 ## Overload and memory
 
