@@ -33,7 +33,8 @@ func TestAChainOfFormatOneIsRestoredAndExtended(t *testing.T) {
 	c.AwaitNewest()
 	chain.Incremental = true
 	for range 2 {
-		if covers := must(backup.Backup(t.Context(), chain)).Covers; len(covers) != 2 {
+		must(backup.Backup(t.Context(), chain))
+		if covers := must(backup.Verify(t.Context(), chain.Dir)).Covers; len(covers) != 2 {
 			t.Errorf("the chain covers %q, and should have one more full backup", covers)
 		}
 	}

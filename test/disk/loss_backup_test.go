@@ -17,6 +17,9 @@ func TestTheBackupAfterAnAcceptedLossIsFull(t *testing.T) {
 		t.Helper()
 		summary, err := backup.Backup(t.Context(), backup.Options{DSNs: c.DSNs(), Dir: c.Node(1).Dir + ".backup",
 			Incremental: true, FullPace: true, RetryTimeout: testcluster.WaitTimeout, Progress: io.Discard, ResumeFor: time.Hour})
+		if err == nil {
+			summary, err = backup.Verify(t.Context(), c.Node(1).Dir+".backup")
+		}
 		if err != nil || len(summary.Covers) != periods {
 			t.Fatalf("the backups cover %q, want %d periods: %v", summary.Covers, periods, err)
 		}
