@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -24,10 +25,11 @@ If it is interrupted, the same command goes on from there.
 
 A URL is s3://bucket/prefix. It needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE.
 Unless the storage is Amazon's, set AWS_ENDPOINT_URL, or endpoint_url in the profile.`
-	command.AddCommand(verifyCommand())
+	command.AddCommand(verifyCommand(), pruneCommand())
 	flags := command.Flags()
 	flags.StringVar(&options.Dir, "to", "", "a new or empty `directory`, or s3://bucket/prefix")
 	flags.BoolVar(&options.Incremental, "incremental", false, "add the changes since the backup that is there, and have the cluster keep those to come")
+	flags.DurationVar(&options.FullEvery, "full-every", 0, "with --incremental: follow the increment with a full backup once the last is this old")
 	flags.BoolVar(&options.FullPace, "full-pace", false, "do not yield to the traffic")
 	flags.DurationVar(&options.ResumeFor, "resume-for", backup.DefaultResumeFor, "how long the cluster keeps the snapshot, and so all later versions of rows, after an interruption")
 	_ = command.MarkFlagRequired("to")
@@ -46,7 +48,10 @@ With --restore-in, also restore it into a temporary node, which tries every stat
 				if scratch == "" {
 					return backup.Verify(ctx, options.Dir)
 				}
-				return rehearseRestore(ctx, options, scratch)
+				return withTemporaryNode(ctx, scratch, func(dsns []string) (backup.Summary, error) {
+					options.DSNs = dsns
+					return backup.Restore(ctx, options)
+				})
 			})
 		},
 	}
@@ -58,26 +63,51 @@ With --restore-in, also restore it into a temporary node, which tries every stat
 	return command
 }
 
-// rehearseRestore restores into a node that is gone afterwards. The node asks for a login, since other users of the machine can reach it.
-func rehearseRestore(ctx context.Context, options backup.Options, scratch string) (_ backup.Summary, err error) {
+func pruneCommand() *cobra.Command {
+	var from string
+	var keep time.Duration
+	command := &cobra.Command{
+		Use: "prune --from DIR-OR-URL --keep INTERVAL", Short: "Remove the backups that no recent moment needs", Args: cobra.NoArgs,
+		Long: `Remove all that comes before the last full backup that is older than --keep, once that one has been verified.
+Every moment since then that could be restored still can.`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if keep < 0 {
+				return errors.New("--keep cannot be negative")
+			}
+			removed, left, err := backup.Prune(command.Context(), from, time.Now().Add(-keep))
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Removed %d files. The backup takes %s, and covers %s.\n",
+				removed, humanize.Bytes(uint64(left.Bytes)), strings.Join(left.Covers, ", and "))
+			return err
+		},
+	}
+	command.Flags().StringVar(&from, "from", "", "the backup's `directory` or URL")
+	command.Flags().DurationVar(&keep, "keep", 0, "how far back a restore must reach, such as 720h")
+	_, _ = command.MarkFlagRequired("from"), command.MarkFlagRequired("keep")
+	return command
+}
+
+// withTemporaryNode starts a node that is gone afterwards. It asks for a login, since other users of the machine can reach it.
+func withTemporaryNode[T any](ctx context.Context, scratch string, use func(dsns []string) (T, error)) (none T, err error) {
 	node := supervisor.Options{Nodes: 1, Secure: true}
 	if node.Binary, err = os.Executable(); err != nil {
-		return backup.Summary{}, err
+		return none, err
 	}
-	if node.Dir, err = os.MkdirTemp(scratch, "ledgerline-verify"); err != nil {
-		return backup.Summary{}, err
+	if node.Dir, err = os.MkdirTemp(scratch, "ledgerline-trial"); err != nil {
+		return none, err
 	}
 	defer os.RemoveAll(node.Dir)
 	cluster, err := supervisor.Open(node)
 	if err != nil {
-		return backup.Summary{}, err
+		return none, err
 	}
 	defer cluster.Close()
 	if err := cluster.Start(ctx); err != nil {
-		return backup.Summary{}, err
+		return none, err
 	}
-	options.DSNs = cluster.DSNs()
-	return backup.Restore(ctx, options)
+	return use(cluster.DSNs())
 }
 
 func restoreCommand() *cobra.Command {

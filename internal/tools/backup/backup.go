@@ -55,10 +55,13 @@ type backup struct {
 }
 
 // Backup takes a backup into a directory that is empty, or finishes one there that was interrupted. An incremental
-// one may also follow others.
+// one may also follow others. The summary begins at the last full backup that was there.
 func Backup(ctx context.Context, options Options) (Summary, error) {
 	if options.ResumeFor < minResumeFor {
 		return Summary{}, fmt.Errorf("--resume-for must be at least %v", minResumeFor)
+	}
+	if options.FullEvery < 0 || options.FullEvery > 0 && !options.Incremental {
+		return Summary{}, errors.New("--full-every needs --incremental, and a time that is positive")
 	}
 	files, err := place.Parse(options.Dir)
 	if err != nil {
@@ -69,7 +72,11 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 		return Summary{}, err
 	}
 	defer release()
-	links, err := readChain(ctx, files)
+	listed, err := list(ctx, files)
+	if err != nil {
+		return Summary{}, err
+	}
+	links, err := listed.read(ctx, fromLastFull)
 	if err == nil && len(links) == 0 {
 		_, err = readPlan(ctx, files, false) // so that a wrong place is refused without a cluster too
 	}
@@ -85,7 +92,7 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 	}
 	defer c.close()
 	if options.Incremental {
-		links, err = c.extend(ctx, files, links)
+		links, err = c.extend(ctx, listed, links)
 	} else {
 		links = chain{{}}
 		links[0].manifest, err = c.takeFull(ctx, files, false, func(*manifest) error { return nil })
@@ -93,6 +100,7 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	links, _ = links.usable()
 	return links.summary(), nil
 }
 
@@ -219,7 +227,13 @@ func (b *backup) plan(ctx context.Context) error {
 		}
 	}
 	b.manifest = m
-	return writeManifest(ctx, b.files, planFile, m)
+	if err := writeManifest(ctx, b.files, planFile, m); err != nil {
+		return err
+	}
+	if place.Overwrites(ctx, b.files, planFile, m.seal()) {
+		fmt.Fprintln(b.Progress, "This storage does not honour If-None-Match, so two backups to it at once would spoil each other. Run one at a time.")
+	}
+	return nil
 }
 
 const listDefinitions = "SELECT kind, name, statement, has_primary_key, ledgerline.layout(name), %s FROM ledgerline.definitions"

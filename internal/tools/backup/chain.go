@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
 	"strings"
 	"time"
 
@@ -14,48 +12,64 @@ import (
 // A place holds a chain of links. The first is a full backup. Each later one is another, or an increment: the changes
 // since the link before it. The names of its files begin with its number.
 
-// A link is a finished one.
+// A link is a finished one, or without a manifest the one to be made.
 type link struct {
 	*manifest
-	files place.Place
+	number      int
+	root, files place.Place
 }
+
+func linkAt(root place.Place, number int) link {
+	if number == 0 {
+		return link{root: root, files: root}
+	}
+	return link{number: number, root: root, files: place.Prefixed(root, fmt.Sprintf("%06d.", number))}
+}
+
+func (l link) next() link { return linkAt(l.root, l.number+1) }
 
 func (l link) isIncrement() bool { return l.After != 0 }
 
-func filesOfLink(root place.Place, number int) place.Place {
-	if number == 0 {
-		return root
-	}
-	return place.Prefixed(root, fmt.Sprintf("%06d.", number))
-}
-
 type chain []link
 
-// readChain returns the finished links, which may be none.
-func readChain(ctx context.Context, root place.Place) (c chain, err error) {
-	names, err := root.List(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+func (c chain) last() link { return c[len(c)-1] }
+
+// usable leaves out the increments that no longer lead back to a full backup. A chain may lose its oldest links, so
+// only a break after one that is usable is damage. So is one that costs the last link.
+func (c chain) usable() (kept chain, damage error) {
+	for i, l := range c {
+		var broken error
+		switch {
+		case i > 0 && c[i-1].number != l.number-1:
+			broken = fmt.Errorf("%s is missing", c[i-1].next().files.Path(manifestFile))
+		case i > 0 && l.isIncrement() && l.After != c[i-1].Snapshot:
+			broken = fmt.Errorf("%s does not follow the backup before it", l.files.Path(manifestFile))
+		}
+		if len(kept) > 0 {
+			damage = cmp.Or(damage, broken)
+		}
+		if !l.isIncrement() || broken == nil && len(kept) > 0 && kept.last().number == l.number-1 {
+			kept = append(kept, l)
+		}
 	}
-	for _, name := range names {
-		if !strings.HasSuffix(name, manifestFile) { // so one that is missing before the last is noticed
-			continue
-		}
-		l := link{files: filesOfLink(root, len(c))}
-		if l.manifest, err = readManifest(ctx, l.files, manifestFile); err != nil {
-			return nil, err
-		}
-		if l.isIncrement() && (len(c) == 0 || l.After != c[len(c)-1].Snapshot) {
-			return nil, fmt.Errorf("%s does not follow the backup before it", l.files.Path(manifestFile))
-		}
-		c = append(c, l)
+	if len(c) > 0 && len(kept) == 0 {
+		damage = fmt.Errorf("%s has only increments, and their full backup is gone", c[0].root)
 	}
-	return c, err
+	return kept, damage
+}
+
+// sinceLastFull returns the links that a restore of the latest moment reads.
+func (c chain) sinceLastFull() chain {
+	from := len(c) - 1
+	for from > 0 && c[from].isIncrement() {
+		from--
+	}
+	return c[from:]
 }
 
 // upTo returns the full backup and the increments that lead to a moment, and its timestamp. The empty moment is the latest.
 func (c chain) upTo(moment string) (needed chain, through int64, err error) {
-	wanted, err := parseMoment(moment, c[len(c)-1].Snapshot)
+	wanted, err := parseMoment(moment, c.last().Snapshot)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -46,6 +46,7 @@ type Options struct {
 
 	// For a backup only:
 	Incremental bool          // add to the backup that is there
+	FullEvery   time.Duration // how old the last full backup may be before another follows the increment; 0 for any age
 	FullPace    bool          // do not yield to the traffic
 	ResumeFor   time.Duration // how long the snapshot is retained after an interruption
 

@@ -33,20 +33,24 @@ var (
 )
 
 // extend adds to the chain in a place, which may be empty.
-func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (chain, error) {
-	if len(links) > 0 && links[0].Cluster != c.id {
-		return nil, fmt.Errorf("%s holds a backup of another cluster", root)
+func (c *cluster) extend(ctx context.Context, listed listing, links chain) (chain, error) {
+	if len(links) == 0 {
+		return c.addFull(ctx, links, linkAt(listed.root, 0))
 	}
-	if len(links) > 0 && links[0].Format < format { // a release without increments reads no other manifest
-		if err := root.Write(ctx, manifestFile, place.Bytes(links[0].seal())); err != nil {
+	if links.last().Cluster != c.id {
+		return nil, fmt.Errorf("%s holds a backup of another cluster", listed.root)
+	}
+	if first := links[0]; first.number == 0 && first.Format < format { // a release without increments reads no other manifest
+		if err := first.files.Write(ctx, manifestFile, place.Bytes(first.seal())); err != nil {
 			return nil, err
 		}
 	}
-	next := filesOfLink(root, len(links))
-	if _, unplanned := place.Read(ctx, next, planFile); len(links) > 0 && unplanned != nil {
-		increment, whole, err := c.takeIncrement(ctx, links, next)
-		if increment != nil {
-			links, err = append(links, link{increment, next}), cmp.Or(err, markFinished(ctx, next))
+	if next := links.last().next(); !listed.canRestore(links) {
+		fmt.Fprintln(c.Progress, "Files of the last full backup or of its increments are gone, so this one is full.")
+	} else if !listed.files[next.number][planFile] {
+		increment, whole, err := c.takeIncrement(ctx, links, next.files)
+		if next.manifest = increment; increment != nil {
+			links, err = append(links, next), cmp.Or(err, markFinished(ctx, next.files))
 		}
 		switch {
 		case hasCode(err, pgerr.SnapshotTooOld), hasCode(err, pgerr.NotInPrerequisiteState):
@@ -57,31 +61,41 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 			fmt.Fprintln(c.Progress, "The cluster has no record of the last backup, which may be of a copy of it, so this one is full.")
 		case errors.Is(err, errUnrecorded):
 			fmt.Fprintln(c.Progress, "The last backup was taken before the cluster's upgrade had ended, so this one is full.")
+		case err == nil && whole && c.FullEvery > 0 && increment.TakenAt.Sub(links.sinceLastFull()[0].TakenAt) >= c.FullEvery:
+			fmt.Fprintf(c.Progress, "The last full backup is older than %v, so another follows.\n", c.FullEvery)
 		case err != nil || whole:
 			return links, err
 		default:
 			fmt.Fprintln(c.Progress, "The tables' definitions have changed, so a full backup follows.")
 		}
-		next = filesOfLink(root, len(links))
 	}
-	full, err := c.takeFull(ctx, next, len(links) > 0, func(m *manifest) error {
-		return c.holdChanges(ctx, append(links, link{manifest: m}))
+	return c.addFull(ctx, links, links.last().next())
+}
+
+func (c *cluster) addFull(ctx context.Context, links chain, next link) (_ chain, err error) {
+	next.manifest, err = c.takeFull(ctx, next.files, len(links) > 0, func(m *manifest) error {
+		if m.Origin = m.Snapshot; len(links) > 0 {
+			m.Origin = links.origin()
+		}
+		return c.holdChanges(ctx, chain{{manifest: m}})
 	})
 	if err == nil && len(links) > 0 {
-		err = markFinished(ctx, next)
+		err = markFinished(ctx, next.files)
 	}
-	return append(links, link{full, next}), err
+	return append(links, next), err
 }
 
 func markFinished(ctx context.Context, files place.Place) error {
 	return files.Write(ctx, finishedFile, place.Bytes(nil))
 }
 
-func (c chain) slot() string { return fmt.Sprint("ledgerline_backup_", c[0].Snapshot) }
+func (c chain) origin() int64 { return cmp.Or(c.last().Origin, c[0].Snapshot) }
+
+func (c chain) slot() string { return fmt.Sprint("ledgerline_backup_", c.origin()) }
 
 // holdChanges has the cluster keep those after a chain's end.
 func (c *cluster) holdChanges(ctx context.Context, links chain) error {
-	return c.exec(ctx, fmt.Sprintf("SELECT ledgerline.hold_changes('%s', %d)", links.slot(), links[len(links)-1].Snapshot))
+	return c.exec(ctx, fmt.Sprintf("SELECT ledgerline.hold_changes('%s', %d)", links.slot(), links.last().Snapshot))
 }
 
 // awaitingSlot makes it a passing error that the slot is in use. A stream keeps it for a moment after it has been closed.
@@ -94,7 +108,7 @@ func awaitingSlot(err error) error {
 
 // takeIncrement stores the changes since a chain's end. whole says that they reach the present.
 func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
-	last := links[len(links)-1]
+	last := links.last()
 	if !last.Recorded {
 		return nil, false, errUnrecorded
 	}
@@ -104,7 +118,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if own, err := c.hasRecordOf(ctx, last.manifest); err != nil || !own {
 		return nil, false, cmp.Or(err, errOtherHistory)
 	}
-	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot}
+	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot, Origin: links.origin()}
 	if err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return c.takeSnapshot(ctx, conn, m, 0) }); err != nil {
 		return nil, false, err
 	}

@@ -14,6 +14,7 @@
 //   - manifest.json is written last, after all that it lists is durable. Until then the directory has
 //     plan.json, and progress.jsonl with a line for each file that is done.
 //   - A later link has an empty file "finished" after that, which tells the loss of its manifest from an interruption.
+//   - A full backup needs no link before it, so the oldest files may go (prune.go).
 //   - A restore writes nothing until it has checked every file.
 //   - A restore commits each batch of rows once, however often it has to send it (load.go).
 //   - Nothing that the cluster refuses stops a restore. It does the rest, and names that in its error (omissions.go).
@@ -48,6 +49,7 @@ type manifest struct {
 	Cluster     string
 	After       int64 `json:",omitempty"` // of an increment: the snapshot that it follows
 	Cut         bool  `json:",omitempty"` // a change to a table has ended the increment before its run
+	Origin      int64 `json:",omitempty"` // the snapshot of the first link that the chain has had, which names its slot
 	Snapshot    int64
 	TakenAt     time.Time
 	Shards      int

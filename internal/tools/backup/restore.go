@@ -47,15 +47,8 @@ type batchID struct{ Part, Batch int }
 
 // Restore loads a backup into a cluster that has no tables, or finishes a restore of the same backup there.
 func Restore(ctx context.Context, options Options) (Summary, error) {
-	var through int64
 	var definitions []definition
-	links, err := openChain(ctx, options.Dir)
-	if err == nil && options.At == "" {
-		err = links.checkEnd(ctx)
-	}
-	if err == nil {
-		links, through, err = links.upTo(options.At)
-	}
+	links, through, err := linksFor(ctx, options.Dir, options.At)
 	if err == nil {
 		definitions, err = links.definitionsAt(through)
 	}

@@ -22,9 +22,13 @@ const minChecksAtOnce = 8
 
 // Verify reads a whole backup, and returns an error if it is unfinished or damaged.
 func Verify(ctx context.Context, from string) (Summary, error) {
-	links, err := openChain(ctx, from)
+	files, err := place.Parse(from)
+	if err != nil {
+		return Summary{}, err
+	}
+	_, links, err := readFinished(ctx, files, fromStart)
 	if err == nil {
-		err = links.checkEnd(ctx)
+		links, err = links.unbroken(ctx)
 	}
 	if err == nil {
 		err = links.check(ctx)
@@ -35,34 +39,69 @@ func Verify(ctx context.Context, from string) (Summary, error) {
 	return links.summary(), nil
 }
 
-// openChain fails unless a place has a finished backup.
-func openChain(ctx context.Context, from string) (chain, error) {
-	files, err := place.Parse(from)
+// readFinished fails unless a place has a finished backup.
+func readFinished(ctx context.Context, files place.Place, e extent) (listing, chain, error) {
+	listed, err := list(ctx, files)
 	if err != nil {
-		return nil, err
+		return listed, nil, err
 	}
-	links, err := readChain(ctx, files)
-	if err != nil || len(links) > 0 {
-		return links, err
+	links, err := listed.read(ctx, e)
+	switch {
+	case err != nil || len(links) > 0:
+		return listed, links, err
+	case listed.files[0][planFile]:
+		return listed, nil, fmt.Errorf("the backup in %s is unfinished: run the backup again to finish it", files)
 	}
-	if _, unplanned := place.Read(ctx, files, planFile); unplanned == nil {
-		return nil, fmt.Errorf("the backup in %s is unfinished: run the backup again to finish it", files)
-	}
-	return nil, fmt.Errorf("there is no backup in %s: it has no %s", files, manifestFile)
+	return listed, nil, fmt.Errorf("there is no backup in %s: it has no %s", files, manifestFile)
 }
 
-// checkEnd fails if a later link has been finished, and has lost its manifest.
-func (c chain) checkEnd(ctx context.Context) error {
-	next := filesOfLink(c[0].files, len(c))
+// linksFor returns the full backup and the increments that lead to a moment, and its timestamp. Damage to others does not matter.
+func linksFor(ctx context.Context, from, moment string) (chain, int64, error) {
+	files, err := place.Parse(from)
+	if err != nil {
+		return nil, 0, err
+	}
+	if moment == "" {
+		_, links, err := readFinished(ctx, files, fromLastFull)
+		if err == nil {
+			links, err = links.sinceLastFull().unbroken(ctx)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		return links.upTo(moment)
+	}
+	_, links, err := readFinished(ctx, files, fromStart)
+	if err != nil {
+		return nil, 0, err
+	}
+	links, damage := links.usable()
+	if len(links) == 0 {
+		return nil, 0, damage
+	}
+	links, through, err := links.upTo(moment)
+	if err != nil && damage != nil {
+		err = fmt.Errorf("%w; %w", err, damage)
+	}
+	return links, through, err
+}
+
+// unbroken returns the usable links. It fails if one is missing among them, or if a later one has lost its manifest.
+func (c chain) unbroken(ctx context.Context) (chain, error) {
+	c, damage := c.usable()
+	if damage != nil {
+		return nil, fmt.Errorf("the backup is damaged: %w", damage)
+	}
+	next := c.last().next().files
 	names, err := next.List(ctx)
 	if err != nil || !slices.Contains(names, finishedFile) {
-		return err
+		return c, err
 	}
 	if _, err := place.Read(ctx, next, manifestFile); !errors.Is(err, fs.ErrNotExist) {
-		return err // it has been finished just now
+		return c, err // it has been finished just now
 	}
-	return fmt.Errorf("the backup is damaged: %s is missing, so its latest changes are lost; restore --at %d gives the last moment before them",
-		next.Path(manifestFile), c[len(c)-1].Snapshot)
+	return nil, fmt.Errorf("the backup is damaged: %s is missing, so its latest changes are lost; restore --at %d gives the last moment before them",
+		next.Path(manifestFile), c.last().Snapshot)
 }
 
 func (c chain) check(ctx context.Context) error {

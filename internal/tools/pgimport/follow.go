@@ -38,6 +38,10 @@ func (p position) isAfter(q position) bool {
 
 // checkFollowable comes before any change to either side. PostgreSQL refuses to update a published table that has no replica identity.
 func (r *run) checkFollowable(ctx context.Context) error {
+	return errors.Join(r.checkLevel(ctx), r.checkLogged(ctx), r.checkIdentities(ctx))
+}
+
+func (r *run) checkLevel(ctx context.Context) error {
 	var level string
 	if err := r.source.QueryRow(ctx, "SHOW wal_level").Scan(&level); err != nil {
 		return err
@@ -45,14 +49,26 @@ func (r *run) checkFollowable(ctx context.Context) error {
 	if level != "logical" {
 		return refuse("--follow needs wal_level = logical at the source, which has %s", level)
 	}
+	return nil
+}
+
+func (r *run) checkLogged(context.Context) error {
+	return r.refuseTables("--follow cannot follow an unlogged table", "SET LOGGED", func(t table) bool { return t.Unlogged })
+}
+
+func (r *run) checkIdentities(context.Context) error {
+	return r.refuseTables("--follow needs each table's replica identity to be its primary key, or full", "REPLICA IDENTITY FULL", func(t table) bool { return !t.HasIdentity })
+}
+
+func (r *run) refuseTables(why, remedy string, unfit func(table) bool) error {
 	var remedies []string
 	for _, t := range r.tables {
-		if !t.HasIdentity {
-			remedies = append(remedies, "ALTER TABLE "+t.Name+" REPLICA IDENTITY FULL;")
+		if unfit(t) {
+			remedies = append(remedies, "ALTER TABLE "+t.Name+" "+remedy+";")
 		}
 	}
 	if remedies != nil {
-		return refuse("--follow needs each table's replica identity to be its primary key, or full; run this at the source:\n%s", strings.Join(remedies, "\n"))
+		return refuse("%s; run this at the source:\n%s", why, strings.Join(remedies, "\n"))
 	}
 	return nil
 }

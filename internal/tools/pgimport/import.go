@@ -84,11 +84,12 @@ type table struct {
 	Name        string // as SQL
 	HasIdentity bool   // its updates and deletions can be published and applied
 	Rows        int64  // an estimate
+	Unlogged    bool
 }
 
 const listTables = `SELECT c.oid, pg_catalog.format('%I.%I', nspname, relname),
 		relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate AND (relreplident = 'd' OR indisreplident)),
-		greatest(reltuples, 0)::int8
+		greatest(reltuples, 0)::int8, relpersistence = 'u'
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 	WHERE relkind = 'r' AND nspname !~ '^(pg_|information_schema$)' ORDER BY relpages DESC, c.oid`
 

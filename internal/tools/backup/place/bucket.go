@@ -2,7 +2,6 @@ package place
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,29 +9,25 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const (
-	// uploadPartBytes is what each upload holds in memory. An object can have 10,000 parts, and so 160 GB.
-	uploadPartBytes = 16 << 20
-	// maxRequestTries outlasts an outage of a few minutes: the pauses between them grow to a second at most.
-	maxRequestTries = 300
-	// maxFruitlessReads is how often in a row a download may break off without a byte.
-	maxFruitlessReads = 5
-)
+// maxFruitlessReads is how often in a row a download may break off without a byte.
+const maxFruitlessReads = 5
 
 // A bucket is the objects under a prefix.
 type bucket struct {
 	client       minio.Core
+	keys         *credentials.Credentials
 	name, prefix string // the prefix is empty, or ends in a slash
 }
 
 // newBucket takes the endpoint, the region and the keys from where AWS's tools have them. It asks no metadata service.
-func newBucket(path string) (Place, error) {
+func newBucket(path string, patience time.Duration) (Place, error) {
 	name, prefix, _ := strings.Cut(strings.TrimRight(path, "/")+"/", "/")
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("s3://%s: %w", path, err)
@@ -45,102 +40,102 @@ func newBucket(path string) (Place, error) {
 	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, fmt.Errorf("there are no keys for s3://%s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE", path)
 	}
+	transport, err := newImpatientTransport(endpoint.Scheme == "https", patience)
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, MaxRetries: maxRequestTries, Secure: endpoint.Scheme == "https", Region: region,
+		Creds: keys, Transport: transport, MaxRetries: triesOfLibrary, Secure: endpoint.Scheme == "https", Region: region,
 	})
-	return &bucket{minio.Core{Client: client}, name, prefix}, err
+	return &bucket{minio.Core{Client: client}, keys, name, prefix}, err
 }
 
 func (b *bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
 
 func (b *bucket) Path(name string) string { return strings.TrimSuffix(b.String()+"/"+name, "/") }
 
-// explain names the file in an error, and says whether the error is for good.
-func (b *bucket) explain(op, name string, err error) error {
-	path := b.Path(name)
-	switch refusal := minio.ToErrorResponse(err); {
-	case err == nil:
-		return nil
-	case refusal.Code == minio.NoSuchKey:
-		err = fs.ErrNotExist
-	case refusal.StatusCode == http.StatusPreconditionFailed:
-		err = errors.New("another backup has written it meanwhile")
-	case refusal.StatusCode/100 != 4, refusal.StatusCode == http.StatusTooManyRequests, refusal.Code == "RequestTimeout", refusal.Code == minio.NoSuchUpload:
-		return fmt.Errorf("%s %s: %w", op, path, err)
-	}
-	return &fs.PathError{Op: op, Path: path, Err: err}
-}
-
 // Claim has no lock to take. Of two backups that begin at once, Create refuses one.
 func (b *bucket) Claim() (release func(), err error) { return func() {}, nil }
 
 func (b *bucket) List(ctx context.Context) (names []string, err error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
-		if object.Err != nil {
-			return nil, b.explain("list", "", object.Err)
+	err = b.try(ctx, "list", "", func() error {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if name := strings.TrimPrefix(object.Key, b.prefix); name != "" { // a console makes a folder as an empty object
+				names = append(names, name)
+			}
 		}
-		if name := strings.TrimPrefix(object.Key, b.prefix); name != "" { // a console makes a folder as an empty object
-			names = append(names, name)
-		}
-	}
-	return names, context.Cause(ctx)
+		return context.Cause(ctx)
+	})
+	return names, err
 }
 
-func (b *bucket) Write(ctx context.Context, name string, write func(io.Writer) error) error {
-	source, sink := io.Pipe()
-	uploaded := make(chan error, 1)
-	go func() {
-		options := minio.PutObjectOptions{PartSize: uploadPartBytes, SendContentMd5: true}
-		_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, source, -1, options)
-		uploaded <- b.explain("write", name, err)
-		source.Close()
-	}()
-	err := write(sink)
-	if err == nil {
-		sink.Close()
-		return <-uploaded
+// put stores an object by one request, which does no harm if it is repeated.
+func (b *bucket) put(ctx context.Context, name string, data []byte, onlyIfNew bool) error {
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
+	if onlyIfNew {
+		options.SetMatchETagExcept("*")
 	}
-	select {
-	case cause := <-uploaded: // the upload has failed first
-		return cmp.Or(cause, err)
-	default:
-	}
-	sink.CloseWithError(errAbandoned)
-	<-uploaded
-	return err
+	return b.try(ctx, "write", name, func() error {
+		_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
 }
-
-// errAbandoned stands in for a writer's error. That may be an end of file, at which the upload would succeed.
-var errAbandoned = errors.New("the upload is abandoned")
 
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
-	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
-		if stored, _ := Read(ctx, b, name); bytes.Equal(stored, data) { // by a try whose answer was lost
-			return nil
-		}
+	err := b.put(ctx, name, data, true)
+	status := refusalOf(err).StatusCode
+	if status != http.StatusPreconditionFailed && status != http.StatusNotImplemented {
+		return err
 	}
-	return b.explain("create", name, err)
+	switch stored, err := Read(ctx, b, name); {
+	case errors.Is(err, fs.ErrNotExist) && status == http.StatusNotImplemented:
+		return b.put(ctx, name, data, false)
+	case err != nil || bytes.Equal(stored, data): // by a try whose answer was lost
+		return err
+	}
+	return &fs.PathError{Op: "create", Path: b.Path(name), Err: errors.New("another backup has written it meanwhile")}
+}
+
+// Overwrites reports whether nothing keeps two writers of a place from both creating a file. It takes one that exists, with its data.
+func Overwrites(ctx context.Context, p Place, name string, data []byte) bool {
+	switch p := p.(type) {
+	case prefixed:
+		return Overwrites(ctx, p.Place, p.prefix+name, data)
+	case *bucket:
+		err := p.put(ctx, name, data, true)
+		return err == nil || refusalOf(err).StatusCode == http.StatusNotImplemented
+	}
+	return false
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {
-	return b.explain("remove", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	return b.try(ctx, "remove", name, func() error { return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}) })
+}
+
+func (b *bucket) get(ctx context.Context, name string, options minio.GetObjectOptions) (body io.ReadCloser, object minio.ObjectInfo, err error) {
+	err = b.try(ctx, "read", name, func() (err error) {
+		body, object, _, err = b.client.GetObject(ctx, b.name, b.prefix+name, options)
+		return err
+	})
+	return body, object, err
 }
 
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, object, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	body, object, err := b.get(ctx, name, minio.GetObjectOptions{})
 	if err != nil {
-		return nil, b.explain("open", name, err)
+		return nil, err
 	}
 	return &download{ReadCloser: body, left: object.Size, rest: func(left int64) (io.ReadCloser, error) {
 		var options minio.GetObjectOptions
 		if err := errors.Join(options.SetRange(0, -left), options.SetMatchETag(object.ETag)); err != nil {
 			return nil, err
 		}
-		body, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
-		return body, b.explain("read", name, err)
+		body, _, err := b.get(ctx, name, options)
+		return body, err
 	}}, nil
 }
 

@@ -41,7 +41,7 @@ var timeOfDay = regexp.MustCompile(`^[^/:]*\d\d:\d\d`)
 // As a path that would make a folder here, and its user would think the backup safe elsewhere.
 func Parse(name string) (Place, error) {
 	if scheme, path, ok := strings.Cut(name, "://"); ok && strings.EqualFold(scheme, "s3") {
-		return newBucket(path)
+		return newBucket(path, maxStall)
 	}
 	if remoteName.MatchString(name) && !timeOfDay.MatchString(name) {
 		return nil, fmt.Errorf("%q looks like a kind of URL or remote path that is not supported: give s3://bucket/prefix or a local directory, or write ./%s if that is one", name, name)
