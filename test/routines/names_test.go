@@ -20,7 +20,7 @@ const (
 )
 
 const defineOutcome = `CREATE EXTENSION btree_gin; CREATE EXTENSION pg_stat_statements; CREATE EXTENSION pg_trgm;
-	CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp";
+	CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent; CREATE EXTENSION "uuid-ossp";
 	CREATE TYPE mood AS ENUM ('fine'); CREATE TYPE color AS ENUM ('red'); CREATE TABLE t (id int);
 	CREATE FUNCTION outcome(statement text) RETURNS text LANGUAGE plpgsql AS $$BEGIN
 		BEGIN EXECUTE statement; RETURN 'ok'; EXCEPTION WHEN OTHERS THEN RETURN sqlstate; END;

@@ -102,7 +102,7 @@ func (s *script) cleanUp() {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	for _, drop := range append(rowsOf(tables[0]), `DROP EXTENSION IF EXISTS btree_gin, pg_trgm, pgcrypto, "uuid-ossp"`) {
+	for _, drop := range append(rowsOf(tables[0]), `DROP EXTENSION IF EXISTS btree_gin, pg_trgm, pgcrypto, unaccent, "uuid-ossp"`) {
 		if _, err := first.Exec(s.ctx, drop).ReadAll(); err != nil {
 			s.t.Fatal(err)
 		}

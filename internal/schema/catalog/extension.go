@@ -21,12 +21,15 @@ import (
 type Extension struct{ Name, Version string }
 
 // Extensions lists them.
-var Extensions = []Extension{{"btree_gin", "1.3"}, {"pg_stat_statements", "1.10"}, {"pg_trgm", "1.6"}, {"pgcrypto", "1.3"}, {"uuid-ossp", "1.1"}}
+var Extensions = []Extension{{"btree_gin", "1.3"}, {"pg_stat_statements", "1.10"}, {"pg_trgm", "1.6"}, {"pgcrypto", "1.3"}, {"unaccent", "1.1"}, {"uuid-ossp", "1.1"}}
 
 // IsExtension reports whether a name is that of one of the Extensions.
 func IsExtension(name string) bool {
 	return slices.ContainsFunc(Extensions, func(e Extension) bool { return e.Name == name })
 }
+
+// IsOldExtension is IsExtension for those that a node from before wire.V7 has.
+func IsOldExtension(name string) bool { return IsExtension(name) && name != "unaccent" }
 
 // An Installation says how a database came to have an extension.
 type Installation struct {
@@ -49,7 +52,7 @@ func (s *Schema) HasExtension(database *Table, name string) bool {
 		return false
 	}
 	_, isListed := database.Scope.Extensions[name]
-	return isListed || !s.ListsExtensions(database) && IsExtension(name) && s.Twins(database, name) == nil
+	return isListed || !s.ListsExtensions(database) && IsOldExtension(name) && s.Twins(database, name) == nil
 }
 
 // ExtensionsOf returns those that a database has, in a map that the caller may change.

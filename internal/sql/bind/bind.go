@@ -138,6 +138,8 @@ type Queries interface {
 	// Call binds a call of a window function or of a function that returns a set.
 	// For any other call it returns nil.
 	Call(n *pg.FuncCall, s Scope, c Clause) (*expr.Expr, error)
+	// Grouping binds a call of GROUPING.
+	Grouping(n *pg.GroupingFunc, s Scope, c Clause) (*expr.Expr, error)
 	// SetSignatures returns those of the built-in functions that return sets and have the name of a call.
 	SetSignatures(*pg.FuncCall) []*expr.Func
 	// OnDemand keeps the subqueries in e that have effects from running before a row needs them.
@@ -291,6 +293,11 @@ func (b *Binder) checkVersion(t datum.Type, f *expr.Func) error {
 	return nil
 }
 
+// CheckUpgraded refuses syntax that a node of format 6 could not bind, since a view or a routine may keep it.
+func (b *Binder) CheckUpgraded(construct string) error {
+	return b.checkVersion(textType, &expr.Func{Name: construct, Since: wire.V7})
+}
+
 func (s clauseBinder) dispatch(n *pg.Node) (*expr.Expr, error) {
 	switch node := n.GetNode().(type) {
 	case *pg.Node_AConst:
@@ -337,6 +344,10 @@ func (s clauseBinder) dispatch(n *pg.Node) (*expr.Expr, error) {
 	case *pg.Node_RowExpr:
 		if s.Variables != nil && len(node.RowExpr.Args) > 0 { // a routine may return it, or assign it
 			return s.recordOr(n)
+		}
+	case *pg.Node_GroupingFunc:
+		if s.Queries != nil {
+			return s.Queries.Grouping(node.GroupingFunc, s.scope, s.clause)
 		}
 	case *pg.Node_SetToDefault:
 		return nil, pgerr.New(pgerr.SyntaxError, "DEFAULT is not allowed in this context")

@@ -80,7 +80,7 @@ func TestErrorsNameTheProblemAndItsPlace(t *testing.T) {
 		{"t.s = 1", "= 1", pgerr.UndefinedFunction, "operator does not exist: text = integer"},
 		{"1 + upper(1)", "upper", pgerr.UndefinedFunction, "function upper(integer) does not exist"},
 		{"'{}'::xml", "xml", pgerr.FeatureNotSupported, "the type xml is not supported"},
-		{"corr(i4, i4)", "corr", pgerr.FeatureNotSupported, "the function corr(integer, integer) is not supported"},
+		{"pg_jit_available()", "pg_jit", pgerr.FeatureNotSupported, "the function pg_jit_available() is not supported"},
 		{`v COLLATE "de_DE"`, "COLLATE", pgerr.FeatureNotSupported, `the collation "de_DE" is not supported`},
 	} {
 		query := "SELECT " + c.text

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -14,8 +15,10 @@ import (
 func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 	name := BuiltinName(n.Funcname)
 	switch isRoutine, err := s.MeansRoutine(n, s.scope, s.clause); {
-	case n.AggWithinGroup:
-		return nil, pgerr.Unsupported("WITHIN GROUP")
+	case n.AggWithinGroup && !expr.IsOrderedSet(name):
+		return nil, pgerr.Unsupported("WITHIN GROUP for %s", name)
+	case n.AggWithinGroup && n.Over == nil:
+		return s.aggregate(name, n)
 	case err != nil:
 		return nil, err
 	case isRoutine:
@@ -32,7 +35,7 @@ func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 	if expr.AggregateSignatures(name) != nil {
 		return s.aggregate(name, n)
 	}
-	nodes, err := s.inOrder(name, n.Args)
+	nodes, err := s.inOrder(name, withoutDictionary(name, n.Args))
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +165,8 @@ func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a
 	args, err := s.arguments(name, n.Args)
 	if err != nil {
 		return a, err
+	} else if expr.IsOrderedSet(name) {
+		return s.orderedSet(name, n, args)
 	}
 	written := slices.Clone(args)
 	call, err := s.Apply(name, expr.AggregateSignatures(name), args)
@@ -190,6 +195,39 @@ func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a
 	a.Filter, err = s.Condition(n.AggFilter, scope, Clause{Name: "FILTER"})
 	b.onDemand(a.Exprs()...)
 	return a, err
+}
+
+// orderedSet binds a call with WITHIN GROUP, given its direct arguments.
+func (s clauseBinder) orderedSet(name string, n *pg.FuncCall, direct []*expr.Expr) (a expr.Aggregate, _ error) {
+	var ordered []*pg.Node
+	for _, term := range n.AggOrder {
+		ordered = append(ordered, term.GetSortBy().Node)
+	}
+	values, err := s.bindAll(ordered)
+	if err != nil {
+		return a, err
+	}
+	args := slices.Concat(direct, values)
+	call, err := s.Apply(name, expr.AggregateSignatures(name), args)
+	varies := func(e *expr.Expr) bool { return len(e.Columns()) > 0 || e.Volatility() == expr.Volatile }
+	switch {
+	case err != nil:
+		return a, err
+	case !n.AggWithinGroup:
+		return a, pgerr.New(pgerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name)
+	case len(values) != 1:
+		return a, undefinedCall(name, typesOf(args), false)
+	case slices.ContainsFunc(direct, varies): // it is computed for each row
+		return a, pgerr.Unsupported("a column or a volatile function in the fraction of %s", name)
+	case n.AggOrder[0].GetSortBy().UseOp != nil:
+		return a, pgerr.Unsupported("ORDER BY ... USING")
+	}
+	slices.Reverse(args)
+	term := n.AggOrder[0].GetSortBy()
+	a = expr.Aggregate{Name: name, Args: args, OrderBy: []expr.SortKey{{Expr: args[0], Order: SortOrder(term.SortbyDir, term.SortbyNulls)}}, Type: call.Type}
+	a.Filter, err = s.Condition(n.AggFilter, s.scope, Clause{Name: "FILTER"})
+	s.onDemand(a.Exprs()...)
+	return a, cmp.Or(err, s.CheckKey(args[0]))
 }
 
 // aggregateOrder binds the ORDER BY of a call. written has the arguments as they were before any conversion.

@@ -117,3 +117,18 @@ func textUses(schema *catalog.Schema, text *catalog.Source, extension string) (u
 	})
 	return uses
 }
+
+// withoutDictionary drops the first argument of unaccent('unaccent', text). There is no other dictionary, and no type for one.
+func withoutDictionary(function string, args []*pg.Node) []*pg.Node {
+	if function != "unaccent" || len(args) != 2 {
+		return args
+	}
+	name := args[0]
+	if cast := name.GetTypeCast(); cast != nil && BuiltinName(cast.TypeName.Names) == "regdictionary" {
+		name = cast.Arg
+	}
+	if strings.TrimPrefix(name.GetAConst().GetSval().GetSval(), catalog.PublicName+".") == function {
+		return args[1:]
+	}
+	return args
+}

@@ -7,8 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
-	"ledgerline/internal/value/expr"
 )
 
 // parameterNames has those of the built-in functions, as PostgreSQL names them. Most have none.
@@ -55,5 +53,5 @@ func (b *Binder) inOrder(function string, args []*pg.Node) ([]*pg.Node, error) {
 			ordered[i] = pg.MakeAConstIntNode(0, -1)
 		}
 	}
-	return ordered, b.checkVersion(textType, &expr.Func{Name: "a named argument of " + function, Since: wire.V7}) // a view keeps the names
+	return ordered, b.CheckUpgraded("a named argument of " + function)
 }

@@ -108,6 +108,8 @@ func columnName(n *pg.Node) (name string, good bool) {
 		return extremeName(node.MinMaxExpr), true
 	case *pg.Node_CoalesceExpr:
 		return "coalesce", true
+	case *pg.Node_GroupingFunc:
+		return "grouping", true
 	case *pg.Node_AArrayExpr:
 		return "array", true
 	case *pg.Node_SubLink:

@@ -53,6 +53,8 @@ func (c *Context) createExtension(s *pg.CreateExtensionStmt) error {
 		return pgerr.Unsupported("the extension %q", s.Extname).WithHint("Only those in pg_available_extensions are built in.")
 	case namespace != nil && plan.TextOption(namespace) != catalog.PublicName && plan.TextOption(namespace) != "pg_catalog":
 		return pgerr.Unsupported("an extension in a schema other than public")
+	case !c.recordsExtensions() && !catalog.IsOldExtension(s.Extname):
+		return pgerr.Unsupported("the extension %q before every node has been upgraded", s.Extname).WithHint("Finish the upgrade.")
 	case !c.recordsExtensions():
 		return nil
 	}

@@ -24,6 +24,8 @@ type clauses struct {
 	targets       []*expr.Expr // the columns, then what only ORDER BY and DISTINCT ON need
 	where, having *expr.Expr
 	groupBy       []*expr.Expr
+	groupingSets  []groupingSet // one, for a plain GROUP BY
+	groupings     []groupingCall
 	windows       []*Window
 	windowCalls   int
 	sets          []targetSet
@@ -43,18 +45,15 @@ type sortItem struct {
 }
 
 func (c *clauses) grouped(b *Builder) bool {
-	return len(c.groupBy) > 0 || len(b.binder.Level.Aggregates) > 0 || c.having != nil
+	return len(c.groupingSets)+len(c.groupings) > 0 || len(b.binder.Level.Aggregates) > 0 || c.having != nil
 }
 
 var errOrderUsing = pgerr.Unsupported("ORDER BY ... USING")
 
 // resolve binds the clauses of s.
 func (b *Builder) resolve(c *clauses, s *pg.SelectStmt) error {
-	switch {
-	case s.IntoClause != nil:
+	if s.IntoClause != nil {
 		return pgerr.Unsupported("SELECT INTO")
-	case slices.ContainsFunc(s.GroupClause, func(n *pg.Node) bool { return n.GetGroupingSet() != nil }):
-		return pgerr.Unsupported("GROUPING SETS, ROLLUP or CUBE")
 	}
 	for _, resolve := range [...]func(*Builder, *clauses, *pg.SelectStmt) error{
 		(*Builder).resolveSource, (*Builder).resolveTargets, (*Builder).resolveConditions, (*Builder).resolveOrder, (*Builder).resolveGroups,
@@ -260,32 +259,6 @@ func (b *Builder) resolveOrder(c *clauses, s *pg.SelectStmt) error {
 	return nil
 }
 
-func (b *Builder) resolveGroups(c *clauses, s *pg.SelectStmt) error {
-	for _, item := range s.GroupClause {
-		items := []*pg.Node{item}
-		if row := item.GetRowExpr(); row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST { // (a, b), but not ROW(a, b)
-			items = row.Args
-		}
-		for _, item := range items {
-			key, err := b.groupKey(c, item)
-			if err != nil {
-				return err
-			}
-			if err := b.binder.Meter.Step(len(c.groupBy) * bind.CompareWork); err != nil {
-				return err
-			}
-			switch {
-			case slices.ContainsFunc(c.groupBy, key.Equal):
-			case len(c.groupBy) == bind.MaxTargets:
-				return bind.ErrTooManyTargets
-			default:
-				c.groupBy = append(c.groupBy, key)
-			}
-		}
-	}
-	return nil
-}
-
 // groupKey differs from target in that a column of the source outranks one of the result.
 func (b *Builder) groupKey(c *clauses, n *pg.Node) (*expr.Expr, error) {
 	if name := bareName(n); name == "" || !c.scope.HasColumn(name) {
@@ -312,6 +285,9 @@ func (b *Builder) checkGroupKey(c *clauses, key *expr.Expr) error {
 	}
 	if slices.ContainsFunc(b.binder.Level.Aggregates, func(call bind.Aggregate) bool { return slices.Contains(read, call.ID) }) {
 		return pgerr.New(pgerr.GroupingError, "aggregate functions are not allowed in GROUP BY")
+	}
+	if slices.ContainsFunc(c.groupings, func(call groupingCall) bool { return slices.Contains(read, call.id) }) {
+		return pgerr.New(pgerr.GroupingError, "grouping operations are not allowed in GROUP BY")
 	}
 	for _, window := range c.windows {
 		if slices.ContainsFunc(window.Calls, func(call WindowCall) bool { return slices.Contains(read, call.ID) }) {

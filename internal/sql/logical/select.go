@@ -231,8 +231,14 @@ func (b *Builder) lockedRows(c *clauses, node Node) Result {
 // group builds grouping and HAVING, and makes all that comes after them read the groups.
 func (b *Builder) group(c *clauses, input Node) (Node, error) {
 	g := grouping{Builder: b, node: &Aggregate{Input: joinSets(input, c.takeSets(c.groupBy))}, computed: map[int]bool{}}
-	for _, key := range c.groupBy {
+	for position, key := range c.groupBy {
 		g.addKey(key)
+		if !c.inEverySet(position) { // it no longer has the values of its column
+			g.node.IDs[position] = b.binder.NewColumnOf("", key.Type, key)
+		}
+	}
+	for _, call := range c.groupings {
+		g.computed[call.id] = true
 	}
 	for _, item := range c.items {
 		if item.scan != nil && g.hasPrimaryKey(item.scan) {
@@ -261,7 +267,8 @@ func (b *Builder) group(c *clauses, input Node) (Node, error) {
 	for _, call := range aggregates {
 		g.node.Aggregates, g.node.IDs = append(g.node.Aggregates, call.Aggregate), append(g.node.IDs, call.ID)
 	}
-	return filtered(g.node, having), g.err
+	node, err := b.overSets(c, g.node)
+	return filtered(node, having), cmp.Or(g.err, err)
 }
 
 // A grouping rewrites the expressions of a query to read its groups.

@@ -54,12 +54,15 @@ func (s *Accumulator) Add(env *Env, row []datum.Datum) (err error) {
 	switch {
 	case err != nil:
 		return err
-	case len(args) > 0 && args[0].IsNull() && !a.keepsNulls():
+	case len(args) > 0 && args[0].IsNull() && !a.keepsNulls(), len(args) > 1 && args[1].IsNull() && a.regresses():
 		return nil
 	}
 	env.step(nodeWork + in.args[0].Work() + s.value.Work())
 	if a.Name != "count" || a.Distinct {
 		env.reserve(bytesOf(args))
+	}
+	if len(args) > 1 && a.regresses() {
+		in.args = [2]datum.Datum{momentsOf(args[0].Float(), args[1].Float())}
 	}
 	switch {
 	case a.Distinct && !s.markSeen(args):
@@ -94,7 +97,10 @@ func (s *Accumulator) remember(key []byte) {
 func (s *Accumulator) collect(in input, env *Env, row []datum.Datum) error {
 	var key []byte
 	for _, term := range s.aggregate.OrderBy {
-		d, err := term.Expr.eval(env, row)
+		d, err := in.args[0], error(nil)
+		if !IsOrderedSet(s.aggregate.Name) { // whose key is its argument, which may be volatile
+			d, err = term.Expr.eval(env, row)
+		}
 		if err != nil {
 			return err
 		}
@@ -144,6 +150,8 @@ func (s *Accumulator) combine(count int64, value datum.Datum) (err error) {
 		s.value, err = add(s.aggregate.Type.Kind, s.value, value)
 	case s.aggregate.measuresSpread():
 		s.value, err = s.aggregate.combineSpreads(float64(s.count-count), s.value, float64(count), value)
+	case s.aggregate.regresses():
+		s.value, err = combineMoments(float64(s.count-count), s.value, float64(count), value)
 	case name == "bit_and":
 		s.value = datum.NewInt(s.value.Int() & value.Int())
 	case name == "bit_or":
@@ -180,8 +188,10 @@ func (s *Accumulator) Result() (datum.Datum, error) {
 	switch {
 	case len(s.collected) > 0:
 		return s.collectedResult()
-	case a.Name == "count":
+	case a.Name == "count", a.Name == "regr_count":
 		return datum.NewInt(s.count), nil
+	case a.regresses():
+		return regression(a.Name, float64(s.count), s.value), nil
 	case a.measuresSpread():
 		return a.spread(s.count, s.value)
 	case a.Name != "avg" || s.count == 0:
@@ -200,6 +210,10 @@ func (s *Accumulator) collectedResult() (datum.Datum, error) {
 		return s.aggregate.joinJSON(s.collected)
 	}
 	switch s.aggregate.Name {
+	case "mode":
+		return mode(s.collected), nil
+	case "percentile_cont", "percentile_disc":
+		return s.aggregate.percentiles(s.collected)
 	case "array_agg":
 		elements := make([]datum.Datum, len(s.collected))
 		for i, in := range s.collected {

@@ -41,6 +41,11 @@ var aggregates = func() library {
 		"array_agg(anyelement) anyarray",
 		"bit_and bit_or bit_xor(int2) int2", "bit_and bit_or bit_xor(int4) int4", "bit_and bit_or bit_xor(int8) int8",
 		"json_agg(any) json", "jsonb_agg(any) jsonb", "json_object_agg(any, any) json", "jsonb_object_agg(any, any) jsonb",
+		"percentile_cont(float8, float8) float8 v7", "percentile_cont(float8[], float8) float8[] v7",
+		"percentile_cont(float8, interval) interval v7", "percentile_cont(float8[], interval) interval[] v7",
+		"percentile_disc(float8, anyelement) anyelement v7", "percentile_disc(float8[], anyelement) anyarray v7", "mode(anyelement) anyelement v7",
+		"regr_count(float8, float8) int8 v7",
+		"corr covar_pop covar_samp regr_avgx regr_avgy regr_sxx regr_syy regr_sxy regr_slope regr_intercept regr_r2(float8, float8) float8 v7",
 	} {
 		table = append(table, builtin{declaration: declaration})
 	}
@@ -109,11 +114,13 @@ func (a *Aggregate) Equal(other *Aggregate) bool {
 // SQL returns the call as EXPLAIN shows it.
 func (a *Aggregate) SQL(columnName func(slot int) string) string {
 	p := Printer{ColumnName: columnName}
-	text := cmp.Or(p.list(a.Args, ", "), "*")
+	text, separator := cmp.Or(p.list(a.Args, ", "), "*"), " ORDER BY "
+	if IsOrderedSet(a.Name) {
+		text, separator = p.list(a.Args[1:], ", "), ") WITHIN GROUP (ORDER BY "
+	}
 	if a.Distinct {
 		text = "DISTINCT " + text
 	}
-	separator := " ORDER BY "
 	for _, key := range a.OrderBy {
 		text, separator = text+separator+p.expr(key.Expr)+key.Order.String(), ", "
 	}

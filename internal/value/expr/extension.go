@@ -9,7 +9,7 @@ import (
 // ExtensionFunctions has the extension's name for each built-in function that PostgreSQL has only in an extension, and so in the schema public.
 var ExtensionFunctions = func() map[string]string {
 	all := map[string]string{"set_limit": "pg_trgm", "show_limit": "pg_trgm", "pg_stat_statements_reset": "pg_stat_statements"} // these need a session
-	for extension, table := range map[string][]builtin{"pgcrypto": cryptoFunctions, "uuid-ossp": uuidFunctions, "pg_trgm": trigramFunctions} {
+	for extension, table := range map[string][]builtin{"pgcrypto": cryptoFunctions, "uuid-ossp": uuidFunctions, "pg_trgm": trigramFunctions, "unaccent": unaccentFunctions} {
 		for name := range index(table).byName {
 			if !IsOperator(name) {
 				all[name] = extension

@@ -127,7 +127,7 @@ func Library() (all []*Func) {
 var builtins = index(arithmeticFunctions(), mathFunctions, stringFunctions, bytesFunctions,
 	patternFunctions, timeOperators, timeFunctions, genericFunctions,
 	arrayFunctions, regexpFunctions, collationFunctions, trigramFunctions, textSearchFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions, routineFunctions,
-	makeFunctions, hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
+	makeFunctions, binFunctions, unaccentFunctions, hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
 
 type evalFunc = func(*Env, Args) (datum.Datum, error)
 

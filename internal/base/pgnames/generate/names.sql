@@ -9,6 +9,7 @@ CREATE EXTENSION btree_gin;
 CREATE EXTENSION pg_stat_statements;
 CREATE EXTENSION pg_trgm;
 CREATE EXTENSION pgcrypto;
+CREATE EXTENSION unaccent;
 CREATE EXTENSION "uuid-ossp";
 
 CREATE FUNCTION pg_temp.extension_of(object oid) RETURNS text RETURN coalesce(
