@@ -11,7 +11,7 @@ import (
 
 func TestACheckListsEveryObstacleToAnImport(t *testing.T) {
 	t.Parallel()
-	s, postgres := server{t: t}, startPostgres(t)
+	s, postgres := server{t: t}, startPostgres(t, "--wal_level=logical")
 	source := postgres.connect()
 	command := []string{"import", "--check", "--follow", "--from", postgres.dsn, "--pg-dump", postgresBin + "pg_dump"}
 	source.Do("CREATE TABLE fine (id serial PRIMARY KEY, name text UNIQUE)")
