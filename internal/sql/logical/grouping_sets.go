@@ -97,7 +97,8 @@ func (b *Builder) groupingSetsOf(c *clauses, item *pg.Node) (sets []groupingSet,
 		case pg.GroupingSetKind_GROUPING_SET_CUBE:
 			inner = product(sets, inner)
 		}
-		if sets = append(sets, inner...); len(sets) > maxGroupingSets {
+		sets = append(sets, inner...)
+		if len(sets) > maxGroupingSets {
 			return nil, errTooManySets
 		}
 	}
@@ -122,7 +123,8 @@ func (b *Builder) addGroupKeys(c *clauses, item *pg.Node) (set groupingSet, _ er
 		if position < 0 {
 			position, c.groupBy = len(c.groupBy), append(c.groupBy, key)
 		}
-		if set = append(set, position); position == bind.MaxTargets {
+		set = append(set, position)
+		if position == bind.MaxTargets {
 			return nil, bind.ErrTooManyTargets
 		}
 	}
@@ -163,7 +165,8 @@ func (b *Builder) Grouping(n *pg.GroupingFunc, scope bind.Scope, clause bind.Cla
 		}
 	}
 	call.id = b.binder.NewColumn("", "grouping", datum.Int4.Type())
-	if c.groupings = append(c.groupings, call); len(c.groupings) > bind.MaxTargets {
+	c.groupings = append(c.groupings, call)
+	if len(c.groupings) > bind.MaxTargets {
 		return nil, bind.ErrTooManyTargets
 	}
 	return b.column(call.id), b.binder.CheckUpgraded("GROUPING")

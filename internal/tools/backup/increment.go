@@ -49,7 +49,8 @@ func (c *cluster) extend(ctx context.Context, listed listing, links chain) (chai
 		fmt.Fprintln(c.Progress, "Files of the last full backup or of its increments are gone, so this one is full.")
 	} else if !listed.files[next.number][planFile] {
 		increment, whole, err := c.takeIncrement(ctx, links, next.files)
-		if next.manifest = increment; increment != nil {
+		next.manifest = increment
+		if increment != nil {
 			links, err = append(links, next), cmp.Or(err, markFinished(ctx, next.files))
 		}
 		switch {
@@ -74,7 +75,8 @@ func (c *cluster) extend(ctx context.Context, listed listing, links chain) (chai
 
 func (c *cluster) addFull(ctx context.Context, links chain, next link) (_ chain, err error) {
 	next.manifest, err = c.takeFull(ctx, next.files, len(links) > 0, func(m *manifest) error {
-		if m.Origin = m.Snapshot; len(links) > 0 {
+		m.Origin = m.Snapshot
+		if len(links) > 0 {
 			m.Origin = links.origin()
 		}
 		return c.holdChanges(ctx, chain{{manifest: m}})

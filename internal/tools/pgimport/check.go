@@ -48,7 +48,8 @@ func Check(ctx context.Context, options Options) (obstacles []string, err error)
 			return nil, err
 		}
 		for _, statement := range slices.Concat(settings, statements) {
-			if c.try(ctx, statement); c.err != nil {
+			c.try(ctx, statement)
+			if c.err != nil {
 				return nil, c.err
 			}
 		}
