@@ -615,6 +615,8 @@ This page is generated. [README.md](README.md) says how.
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
 | [4742](4742-skip-an-offset-without-its-rows.md) | Skip an OFFSET without its rows | current |
 | [4980](4980-what-job-queues-and-debezium-need.md) | What job queues and Debezium need | current |
+| [4982](4982-grouping-sets-are-one-grouping.md) | Grouping sets are one grouping | current |
+| [4984](4984-a-check-before-an-import.md) | A check before an import | current |
 
 ### Bugs that independent checks found
 
@@ -876,6 +878,7 @@ This page is generated. [README.md](README.md) says how.
 | [2202](2202-increments-and-imports-replay-a-feed.md) | Increments and imports replay a feed | current |
 | [2332](2332-which-changes-end-an-increment.md) | Which changes end an increment | current |
 | [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | current |
+| [4983](4983-a-chain-outlives-its-oldest-files.md) | A chain outlives its oldest files | current |
 
 ### Bugs that independent checks found
 
