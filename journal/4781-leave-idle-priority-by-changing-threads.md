@@ -34,3 +34,8 @@ That is tested with copies of the kernel's files, and as a model. It has not bee
 ## A wrong turn
 
 The walk up the hierarchy first ended at `.`, which the path `/` never reaches. Its test took 63 GB before it was stopped.
+
+## On a running cluster
+
+Three nodes as the user `nobody`, on four cores, built a text index under light traffic while six spinning processes took those cores for 7 s.
+The one worker that had idle threads had left them within 3 s, and all went back to idle priority later. No worker was ended. During the move the worker had 58 threads, since each session runs `endStrays`.
