@@ -42,3 +42,9 @@ An earlier prototype of the marks alone, on 18 borrowed VMs with rounds schedule
 
 `TestRecoveryFindsACommitThatTheRowsShardHasDecided` raised a prepare's timestamp by reading another key.
 Eight seeds of the simulation did not notice `shard.no-read-marks`. The marks are guarded by `TestAReadByKeyHoldsBackOnlyItsKey`, and by the model of 4701.
+
+## A slow network was not recognised
+
+On busy cores the update at its leader still took 2.8 to 3.6 round trips. The stage timers showed 14 commits of 23 waiting for a whole further round, so the early one had not run.
+A node's estimate of its shortest round began at 5 ms, since the first round's time was cut to the hedge's delay, and rose by only 0.4% a round. Until then the node took the network's delay for that of busy cores.
+With the uncut time, 2 commits of 23 waited. The update took 2.3 and 2.2 round trips, and ten inserts in a block 14.9 and 14.5.

@@ -80,6 +80,16 @@ func TestANodeSpendsCallsOnlyWhereTheyShortenTheWait(t *testing.T) {
 	}
 }
 
+// The first rounds outlast their hedge, which knows nothing of the network yet.
+func TestANodeWithBusyCoresKnowsASlowNetworkFromTheStart(t *testing.T) {
+	s := newSchedule(6)
+	for i := range 100 {
+		if s.note(new(round), 30*time.Millisecond); !s.isSlow() {
+			t.Fatalf("after %d rounds: %+v", i+1, s)
+		}
+	}
+}
+
 // No round is in flight whose end could begin it.
 func TestARoundThatWaitsForTheNodesShareBeginsByItself(t *testing.T) {
 	s := startHandSet(t, 3)
