@@ -22,6 +22,7 @@
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
 //   - net.delay: All that it sends to other nodes is up to 50 ms late.
+//   - net.judged-slow: It takes itself for much slower than its peers, whatever they say.
 //   - disk.volatile: Set from the start: what it has not synced is lost when it is killed, as in a power cut.
 //   - disk.slow: Each sync takes up to 200 ms.
 //   - disk.hung: No sync returns.
@@ -47,6 +48,7 @@
 //     The rest of the node goes on.
 //   - replica.long-election-timeout: Set from the start: its replicas wait 30 s before an election, so a leader changes
 //     only by a leadership transfer.
+//   - replica.hasty-splits: One measurement, and any rate of requests, is enough for it to split a shard for its load.
 //   - pgwire.no-drain-timeout: When it is stopped, it waits longer for its clients.
 //   - placement.stale: Its copy of the shard map no longer changes.
 //   - node.cannot-lead: It transfers all its leaderships to its peers.
@@ -78,6 +80,8 @@
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
+//   - table.spill-early: Its transactions count as half full at five rows, and its loads commit 16 rows at a time.
+//   - bulk.small-batches: A batch of a bulk job takes at most four rows.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk, and a build's entries go to other nodes in feeds.
@@ -213,6 +217,7 @@
 //   - sql.committing-ddl: A commit with DDL is about to submit its job.
 //   - sql.notifying: A transaction has committed, and is about to send its notifications.
 //   - change.commit.PHASE: The commit of a transaction's DDL is admitting, reserved, installing or retiring.
+//   - change.bulk, bulk.committing: A bulk job is about to take a step, or one of its batches to commit.
 //   - change.staged: A job has done a statement's work, and its block is about to go on.
 //   - table.loading: A block is about to store a batch of an index that it builds by itself.
 //   - split.delivered: A part of a split's snapshot has been offered to the replicas, and is yet to be logged.

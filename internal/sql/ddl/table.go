@@ -77,8 +77,11 @@ func (c *Context) Table(s *pg.CreateStmt, name catalog.Name) (*catalog.Table, *c
 			}
 		}
 	}
+	if err := c.setTableOptions(b.table, s.Options, false); err != nil {
+		return nil, nil, err
+	}
 	err := b.addDeferred()
-	return b.table, b.primaryKey, err
+	return b.table, b.primaryKey, cmp.Or(err, checkNotGenerated(b.table, b.primaryKey))
 }
 
 func (b *tableBuilder) addDeferred() error {
@@ -103,7 +106,7 @@ func checkTable(s *pg.CreateStmt) error {
 	case s.Tablespacename != "", s.AccessMethod != "" && s.AccessMethod != "heap":
 		return pgerr.Unsupported("a tablespace or table access method")
 	}
-	return checkStorageAdvice(s.Options)
+	return nil
 }
 
 func checkStorageAdvice(options []*pg.Node) error {
@@ -229,7 +232,7 @@ func (b *tableBuilder) addConstraint(c constraint) error {
 	case pg.ConstrType_CONSTR_FOREIGN:
 		return b.addForeignKey(c)
 	case pg.ConstrType_CONSTR_GENERATED:
-		return pgerr.Unsupported("a generated column")
+		return b.setGenerated(c)
 	case pg.ConstrType_CONSTR_EXCLUSION:
 		return b.addExclusion(c)
 	}
