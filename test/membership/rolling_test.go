@@ -170,6 +170,32 @@ func TestAStoppingNodeLetsTransactionsFinish(t *testing.T) {
 	}
 }
 
+// Nobody has cancelled such a login, so 57014 would mislead its client.
+func TestALoginThatAStopInterruptsIsToldOfTheShutdown(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Shards: 1, Secure: true, Faults: []string{"pgwire.no-drain-timeout"}}).Node(1)
+	idle, login := n.Connect(), n.Point("pgwire.login")
+	login.Hold()
+	dialed := make(chan error, 1)
+	go func() {
+		_, err := n.Dial(t.Context())
+		dialed <- err
+	}()
+	login.AwaitHeld()
+	n.Signal(syscall.SIGTERM)
+	testcluster.Eventually(t, "the idle connection to end", func() error {
+		if idle.Try("SELECT 1") == nil {
+			return errors.New("it still works")
+		}
+		return nil
+	})
+	login.Release()
+	if err := <-dialed; testcluster.Code(err) != pgerr.AdminShutdown {
+		t.Errorf("the login got %v", err)
+	}
+	n.AwaitExit()
+}
+
 // On a starved machine the peers of a stopping node are often unable to lead, for a while or for longer than it can wait.
 func TestAStoppingNodeKeepsLocksThoughNoPeerCanLead(t *testing.T) {
 	t.Parallel()

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgerline/internal/base/certs"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/machine"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/promauto"
@@ -91,6 +92,7 @@ func (c *conn) authenticate(name string) (sql.Login, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.server.open, startupTimeout)
 	defer cancel()
+	fault.Reach("pgwire.login")
 	login, err := c.server.Engine.Login(ctx, name)
 	if err != nil {
 		return login, err
