@@ -7,7 +7,7 @@ Subject: The CPU cost of a request.
 
 ## The method
 
-Three nodes on three or four cores of a VM, 1 to 1.5 million rows, fsync on, 384 connections, the Tallow mix with the buyer index. Compilers kept the machine's other 27 cores full, and a plain loop ran at about half its usual speed.
+Three nodes on three or four cores of a VM, 1 to 1.5 million rows, fsync on, 384 connections, the Tallow mix with the buyer index. Compilers and tests kept the machine's other 27 cores busy, with a load average of 20 to 150.
 Unchanged code cost from 150 to 240 µs a request at peak, and 320 to 400 at two fifths of it. So only these comparisons mean anything:
 
 - *Shares of a profile,* by `perf` with kernel stacks.
@@ -40,10 +40,10 @@ Percent of all three nodes' CPU. Each sample counts once, in the first row that 
 | `sql`, `pgwire`, `exec`, `table`, `codec` | 13.4 | 11.7 |
 | `txn`, `shard`, `replica`, `transport`, `clock` | 13.1 | 13.4 |
 
-By kind, at peak: the gateway's part of reads by key and of scans is about 15%, of writes 9%. Writes take about 30% more at leaders and followers, with the log and the store.
+By kind, at peak: the gateway's part of reads by key and of scans is about 15%, of writes 9%. Writes take roughly another 30 points at leaders and followers, with the log and the store.
 None of our functions has 0.5% but the search of the row cache. No place that allocates has over 0.6%.
 
-With `--memory 192MB`, below the size of the data, Pebble's reads were 11%, compactions 8% and the collector 5%. Under a fifth of a miss is the read of its block. The rest is opening an iterator on each level.
+With `--memory 192MB`, below the size of the data, Pebble's reads were 11%, compactions 8% and the collector 5%. Under a fifth of a miss is the read of its block. Most of the rest is finding, opening and searching a file on each level.
 
 ## What gained
 
@@ -72,12 +72,12 @@ Each is one profile before and one after. Both are too small to see in the whole
 | Huge pages for the program's code | None | The kernel had mapped four fifths of it so already. |
 | Running the reads of one poll as a batch | Within the noise | In an earlier trial, whose code and raw results were not kept. |
 
-**Wrong guesses.** That a flat profile meant misses on each connection's own memory: removing them gave one point. That scans which miss the cache explain the loss once the new index is read: they are 2 to 4% of the CPU. The index's entries in each write, and up to twenty fetches for each scan, are the rest.
+**Wrong guesses.** That a flat profile meant misses on each connection's own memory: removing them gave one point. That scans which miss the cache explain the loss once the new index is read: they are 2 to 4% of the CPU. The index's entries in each write, and up to twenty fetches for each scan, are probably the rest.
 
 ## The next step
 
 Below the peak, a third of the CPU goes to waking threads: the scheduler, the monitor, the sync's three sleeps, and a packet for nearly every message. An idle cluster of three took 0.33 cores here, nearly half of it in the scheduler and the monitor, and a third in etcd.
 etcd commits 13 times a second, and a node reads from it 11 times. The largest callers are the renewal of a node's lease, and four elections that each poll. That costs a tenth of a core, and a build gets little more than one.
 
-At peak, writes are a fifth of the requests and two fifths of the CPU. Commits that keep their own outcomes could share only calls and log entries, about 8%, since each still needs its intent, its prepare and its outcome on every shard.
+At peak, writes are a fifth of the requests and two fifths of the CPU. Commits that keep their own outcomes could share only calls and log entries, by our estimate 8%, since each still needs its intent, its prepare and its outcome on every shard.
 The large step is fewer participants for an insert: index entries that stay on their row's shard, or that one entry in one log commits. That is a change of design, and was not tried.
