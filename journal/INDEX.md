@@ -207,6 +207,7 @@ This page is generated. [README.md](README.md) says how.
 | [2140](2140-a-sample-sort-and-short-loops.md) | Sort short entries in one buffer, and spend fewer instructions on a row | current. It changes the sort of [1960](1960-a-build-works-in-batches.md) |
 | [4780](4780-workers-copy-the-files.md) | The worker processes copy an index's files, on sockets that the nodes hand over | current. It changes [250](250-bulk-work-in-a-worker-process.md) |
 | [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
+| [4783](4783-a-load-does-not-wait-for-its-slowest-copy.md) | A load ends soon after a majority has its files, and the other copies go on behind it | current. It changes [78](078-build-sst-files-on-one-replica.md) |
 
 ### Bugs that independent checks found
 
@@ -242,6 +243,7 @@ This page is generated. [README.md](README.md) says how.
 | [2141](2141-keep-other-work-out-of-a-short-build.md) | Keep other work out of a short build, and spread its own | current. It changes the numbers of [1980](1980-idle-priority-with-a-yield.md) |
 | [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
 | [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | current. It changes [1980](1980-idle-priority-with-a-yield.md) |
+| [4784](4784-more-timer-slack.md) | A node's timer slack is 1.5 ms | current. It changes [91](091-wake-fewer-threads.md) and [1941](1941-the-path-from-socket-to-shard.md) |
 
 ## Migrations and DDL in blocks
 
@@ -412,6 +414,9 @@ This page is generated. [README.md](README.md) says how.
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | current |
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
 | [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
+| [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
+| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
+| [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
 
 ### Bugs that independent checks found
 
@@ -448,6 +453,7 @@ This page is generated. [README.md](README.md) says how.
 | [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
 | [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
 | [4700](4700-a-kept-snapshot-must-have-passed.md) | A snapshot that outlasts its statement must have passed | current |
+| [4866](4866-a-timekeeper-that-nobody-reaches-resigns.md) | A timekeeper that nobody reaches resigns | current |
 
 ## Transactions, isolation and locks
 
@@ -540,6 +546,7 @@ This page is generated. [README.md](README.md) says how.
 | [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | current |
 | [1791](1791-a-foreign-key-under-changes-of-type-and-index.md) | A change of type keeps a foreign key's values, and the key remembers its index | current |
 | [1882](1882-a-deferred-unique-constraint-is-left-to-the-commit.md) | A deferred unique constraint is left to the commit, and equal NULLs are routed by value | current |
+| [4743](4743-gather-waves-before-locking.md) | Gather the waves of a scan before its rows are fetched and locked | current |
 
 ### Bugs that independent checks found
 
@@ -608,6 +615,8 @@ This page is generated. [README.md](README.md) says how.
 | [4401](4401-a-comparisons-cast-does-not-fail.md) | The cast of a comparison's operand does not fail | current |
 | [4742](4742-skip-an-offset-without-its-rows.md) | Skip an OFFSET without its rows | current |
 | [4980](4980-what-job-queues-and-debezium-need.md) | What job queues and Debezium need | current |
+| [4982](4982-grouping-sets-are-one-grouping.md) | Grouping sets are one grouping | current |
+| [4984](4984-a-check-before-an-import.md) | A check before an import | current |
 
 ### Bugs that independent checks found
 
@@ -869,6 +878,7 @@ This page is generated. [README.md](README.md) says how.
 | [2202](2202-increments-and-imports-replay-a-feed.md) | Increments and imports replay a feed | current |
 | [2332](2332-which-changes-end-an-increment.md) | Which changes end an increment | current |
 | [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | current |
+| [4983](4983-a-chain-outlives-its-oldest-files.md) | A chain outlives its oldest files | current |
 
 ### Bugs that independent checks found
 
@@ -1208,7 +1218,7 @@ This page is generated. [README.md](README.md) says how.
 | [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
-| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and eleven things that did not lower it | current |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
 
 ## Overload and memory
 

@@ -44,6 +44,9 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 	if !visible { // a hidden row id needs no order
 		return sequences.Next(env.Context, sequence)
 	}
+	if err := v.block.txn.SettleConfirmation(env.Context); err != nil { // the server's lease is compared with this node's time
+		return 0, err
+	}
 	// A setval holds for a running statement too. A node without a lease may have missed one.
 	leases := v.block.engine.Leases
 	if leases.Check() != nil {
@@ -59,6 +62,9 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 }
 
 func (v *variables) LastValue(env *expr.Env, sequence *catalog.Sequence) (value int64, called bool, err error) {
+	if err := v.block.txn.SettleConfirmation(env.Context); err != nil { // as in Draw
+		return 0, false, err
+	}
 	v.giveBack()
 	return v.block.engine.Sequences.Last(env.Context, sequence)
 }

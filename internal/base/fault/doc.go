@@ -34,6 +34,7 @@
 //   - clock.suspended: Its raw clock stands still, and its boot clock jumps ahead, as after a suspension.
 //   - clock.keep-members: As the timekeeper, it is late for ever in giving the time quorum other members.
 //   - clock.relays: It asks the time quorum through a relay, however small the cluster is.
+//   - clock.two-relays: Its group has two relays, as beyond 128 nodes.
 //   - clock.stand-still: Its time stays where it was when this was first on, as when the time quorum is ahead of its sample.
 //   - clock.long-lead: It reads keys 30 ms ahead of a snapshot whose round is under way, as if that were very slow.
 //   - clock.stepped: Its wall clock steps forward by 50 ms.
@@ -82,8 +83,11 @@
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.spill-early: Its transactions count as half full at five rows, and its loads commit 16 rows at a time.
 //   - bulk.small-batches: A batch of a bulk job takes at most four rows.
+//   - table.confirm-first: Its writes have the time confirmed before their first call, as under format version 6.
+//   - table.keep-rows: Its blocks hand no row on before their prepares.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
 //   - expr.panic: Every call of the SQL function reverse panics.
+//   - backfill.patient-copies: A copy of an SST set is not given up for making no progress.
 //   - spool.spill: All its temporary data goes to disk, and a build's entries go to other nodes in feeds.
 //   - store.flush-scans: A build's or a check's scan flushes the memtable, as it must when it cannot read that apart from
 //     the files.
@@ -112,6 +116,7 @@
 //   - lease.expire-by-clock: the passing of a lease's end at the time quorum
 //   - clock.no-confirm, clock.no-raise: the time quorum's round in Confirm, or in WaitPast
 //   - clock.trust-snapshot: a query's second run, if a register is above the snapshot that it has read at
+//   - txn.trust-early-lock: a second call for a lock that was granted beside the round, if the leader's lease proves older
 //   - clock.no-majority: all answers of a round but one
 //   - clock.ignore-restart, clock.ignore-seal: a member's refusal to answer after a restart, or once it is sealed
 //   - backfill.late-timestamp: giving backfilled entries the snapshot's timestamp, and the comparison of hashes that would
@@ -120,6 +125,7 @@
 //   - shard.no-pin: the pin that keeps history and tombstones during a build
 //   - sql.no-snapshot-wait: the wait until a snapshot that outlasts its statement has passed
 //   - txn.no-commit-wait: the wait until a commit's timestamp has passed
+//   - shard.no-read-marks: a commit's place above the reads of its keys
 //   - shard.no-leader-lease: the leader's read lease
 //   - disk.trust-cache: writing the end of each log again at a start; the loss shows after disk.fail-sync
 //   - raftlog.no-fsync: syncing the Raft log, except for its disk epochs; the loss shows when every node is killed under
@@ -178,6 +184,9 @@
 //   - table.commit: It has checked its lease, and not yet sent the commit.
 //   - tablelock.firm: A table lock's record is firm, and the nodes have yet to be asked.
 //   - txn.advance-snapshot, txn.stale-snapshot: A query's first read is to advance its snapshot, or the query must run again.
+//   - clock.round: A round of the time quorum has begun, and has asked nobody yet.
+//   - txn.locked-unconfirmed: A call for locks has returned, and the round beside it may not have.
+//   - txn.locking-again: That round has shown that the answer may be old.
 //   - txn.gc-asked, txn.gc-published: The nodes have been asked about a new GC safe point, or its round has ended.
 //   - txn.awaiting-safe-point: The import of a snapshot waits for the end of that round.
 //   - txn.compared: Held shards have been compared with all others, and any loss has been announced.
@@ -191,6 +200,7 @@
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.
 //   - backfill.feed, backfill.feed-failed: A node is about to feed entries to a sort on another; that one falls back to pages.
+//   - backfill.copy, shard.await-sst-set: A replica is about to receive an SST set; its log waits for that copy.
 //   - backfill.duplicates-scan: It reads the whole index.
 //   - change.queued: A job is queued.
 //   - change.rebuilding: The migration is about to try the rebuild of an index.

@@ -94,9 +94,27 @@ func (h *Host) suspectsGateway(txn shardapi.ID) bool {
 	return txn.Gateway != h.transport.Self() && h.transport.Suspects(txn.Gateway)
 }
 
+// serveLock adds this node's vote to the reply, if the gateway's time is unconfirmed.
+func (h *Host) serveLock(ctx context.Context, _ base.NodeID, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
+	var vote clock.Vote
+	if req.Unconfirmed {
+		vote = h.clock.BeginVote()
+	}
+	reply, err := atLeader(h, req.Shard, func(l *leader) (*shardapi.LockReply, error) { return l.lock(ctx, req) })
+	if err != nil {
+		return nil, err
+	}
+	var changed base.Timestamp
+	for i := range reply.Locked {
+		changed = max(changed, reply.Locked[i].Changed)
+	}
+	reply.Vote = h.clock.EndVote(vote, changed)
+	return reply, nil
+}
+
 // lock takes a request's locks in order, as far as it can.
 func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
-	if err := l.markServed(ctx, req.At); err != nil {
+	if err := l.markLockServed(ctx, req); err != nil {
 		return nil, err
 	}
 	l.locks.Reclaim(req.Txn) // it is not committing, whatever has become of its last attempt
@@ -149,7 +167,18 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 	if req.Interactive {
 		reply.Term = l.term
 	}
+	if req.Unconfirmed {
+		reply.LeaseEnd = l.servesUntil
+	}
 	return reply, nil
+}
+
+// markLockServed treats a request as a read: of its one row if it is Early, and otherwise of the shard, since it may name prefixes.
+func (l *leader) markLockServed(ctx context.Context, req *shardapi.LockRequest) error {
+	if req.Early && len(req.Locks) == 1 {
+		return l.markKeysServed(ctx, req.At, shardapi.PrefixSpan(req.Locks[0].Index, req.Locks[0].Bytes))
+	}
+	return l.markServed(ctx, req.At)
 }
 
 // holds reports whether a transaction has had its locks ever since they were granted.
