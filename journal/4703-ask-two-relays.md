@@ -10,7 +10,7 @@ At 400 nodes a relay carries the rounds of 4% of all requests, so one that stall
 ## The decision
 
 Beyond 128 nodes each group has two relays, and a round calls both and takes the first answer ([`clock/relay.go`](../internal/cluster/clock/relay.go)). Each answer comes from a round that began after the call, so there is no new rule of safety.
-The two divide their group's share of the members' rounds, so the members get no more than before. A relayed round costs one more call. This code was not measured: `TestOneRelayOfTwoIsEnough` shows only that a stalled relay holds up no round.
+The two divide their group's share of the members' rounds, so the members get no more rounds than before, though from 57 callers at 400 nodes and not 31. A relayed round costs one more call. This code was not measured: `TestOneRelayOfTwoIsEnough` shows only that a stalled relay holds up no round.
 
 | Option | Why not |
 |---|---|
