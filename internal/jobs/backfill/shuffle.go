@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/resource/pace"
 )
 
@@ -25,8 +27,8 @@ const (
 	// the kernel, where the pace does not see it. Unless it is charged, hundreds of nodes all call
 	// each other as fast as they can.
 	firstCallCost = 250 * time.Microsecond
-	// sortPoll is how often the sort that is next looks whether it may begin.
-	sortPoll = 4 * time.Millisecond
+	// sortPoll is how often the sort that is next looks whether the CPU share has grown.
+	sortPoll = 25 * time.Millisecond
 	// pausePoll is how often a sort that waits for a page looks whether its job is paused.
 	pausePoll = 200 * time.Millisecond
 )
@@ -39,7 +41,7 @@ func (w *worker) withEntries(scanners []base.NodeID, use func() error) error {
 	if err := w.beginSort(); err != nil {
 		return err
 	}
-	defer w.local.sorts.Add(-1)
+	defer w.local.endSort()
 	if err := w.acquireFirstSlot(w.local.service.sortSlots); err != nil {
 		return err
 	}
@@ -52,7 +54,7 @@ func (w *worker) withEntries(scanners []base.NodeID, use func() error) error {
 		return err
 	}
 	if len(scanners) > 0 {
-		g := gatherer{worker: w, scanners: scanners}
+		g := gatherer{worker: w, scanners: scanners, sort: w.session}
 		if err := g.gather(); err != nil {
 			return err
 		}
@@ -73,12 +75,23 @@ func (w *worker) beginSort() error {
 		return context.Cause(w.ctx)
 	}
 	for int(local.sorts.Load()) >= sortsFor(w.coresFor(local.service.sortSlots)) {
-		if !async.Sleep(w.ctx, sortPoll) {
+		select {
+		case <-local.sortEnded:
+		case <-time.After(sortPoll):
+		case <-w.ctx.Done():
 			return context.Cause(w.ctx)
 		}
 	}
 	local.sorts.Add(1)
 	return nil
+}
+
+func (local *localWork) endSort() {
+	local.sorts.Add(-1)
+	select {
+	case local.sortEnded <- struct{}{}:
+	default:
+	}
 }
 
 // sortsFor leaves half of many cores to helpers. Sorts then end in turn, and their files are not all copied in one burst.
@@ -87,6 +100,7 @@ func sortsFor(cores int) int { return max(1, min(cores, 2), (cores+1)/2) }
 // A gatherer pulls one destination's entries into a sorter.
 type gatherer struct {
 	worker     *worker
+	sort       *bulk.Session // the worker's
 	scanners   []base.NodeID // by source
 	spareBytes int           // see pullRequest
 	pages      chan *page    // from the pulls
@@ -138,7 +152,6 @@ func (w *worker) withForks(loop func(*worker) error) error {
 // sortPages is one worker's loop of adding pages to the sort. It adds helpers only once the
 // entries have overflowed one buffer.
 func (w *worker) sortPages(pages <-chan *page) error {
-	var blocks [][]byte
 	for !w.shouldStop() {
 		began := time.Now()
 		p, err := w.nextPage(pages)
@@ -156,12 +169,8 @@ func (w *worker) sortPages(pages <-chan *page) error {
 		if p.firstCall {
 			use.CPU = firstCallCost
 		}
-		blocks = blocks[:0]
-		for _, b := range p.Blocks {
-			blocks = append(blocks, b.Data)
-		}
 		w.pace.Account(use, w.local.fullPace.Load())
-		if err := w.session.Add(blocks); err != nil {
+		if err := w.addPage(p); err != nil {
 			return err
 		}
 	}
@@ -169,6 +178,17 @@ func (w *worker) sortPages(pages <-chan *page) error {
 		return nil
 	}
 	return w.session.Flush()
+}
+
+func (w *worker) addPage(p *page) error {
+	if p.feed == nil {
+		return w.session.Add(p.blockData(), p.extents)
+	}
+	receipt, err := w.session.AddFrom(p.feed)
+	if err == nil {
+		p.receipts <- receipt
+	}
+	return err
 }
 
 // nextPage returns nil after the last. It yields if the job is paused, since a page may wait for a scan that the pause has stopped.
@@ -216,7 +236,7 @@ func (g *gatherer) fetch(ctx context.Context, node base.NodeID, sources []base.S
 	if failures > 0 || !g.worker.local.isUnreachable(node) {
 		err = g.pull(ctx, node, sources)
 	}
-	if err == nil || isPermanent(err) || ctx.Err() != nil {
+	if err == nil || isPermanent(err) || errors.Is(err, bulk.ErrLost) || ctx.Err() != nil {
 		return err
 	}
 	failures++
@@ -235,24 +255,36 @@ func (g *gatherer) fetch(ctx context.Context, node base.NodeID, sources []base.S
 func (g *gatherer) pull(ctx context.Context, node base.NodeID, sources []base.ShardID) error {
 	local := g.worker.local
 	request := pullRequest{Job: local.id, Sources: sources, Destination: g.worker.shard, SpareBytes: g.spareBytes}
+	request.MayFeed = node != g.worker.Transport.Self() && g.worker.Version() >= wire.V7
 	p, err := local.firstPage(ctx, node, request)
 	if err != nil {
 		return err
 	}
-	for {
-		select {
-		case g.pages <- p:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	for request.MayFeed = false; ; {
+		if p.NeedsFeed {
+			// Pages take over from a feed that fails, from the start: they have their retries, and any route.
+			if err := g.feed(ctx, node, sources); err == nil || errors.Is(err, bulk.ErrLost) || ctx.Err() != nil {
+				return err
+			}
+			fault.Reach("backfill.feed-failed")
+		} else if err := g.deliver(ctx, p); err != nil || p.Next == nil {
+			return err
+		} else {
+			request.After = *p.Next
 		}
-		if p.Next == nil {
-			return nil
-		}
-		request.After = *p.Next
 		reply, err := local.pull(ctx, node, &request)
 		if err != nil {
 			return err
 		}
 		p = &reply.Page
+	}
+}
+
+func (g *gatherer) deliver(ctx context.Context, p *page) error {
+	select {
+	case g.pages <- p:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
