@@ -16,6 +16,7 @@ The check was made without having written any of the code. It read each change f
 | S1 | After a spill, `SET CONSTRAINTS ALL IMMEDIATE` passed with orphans. A stable function in a bulk job saw the earlier batches. | Checked, and refused. |
 | P4e | A block that has spilled stalls index changes on that table, as `LOCK TABLE` does. | Documented. |
 | C2 | [A divided feed](5040-no-row-moves-between-the-parts-of-a-feed.md) kept the rows that were deleted while their table was unlogged, and the key could change meanwhile. | `SET UNLOGGED` is refused. |
+| G1 | `WHEN OTHERS` hid 11 of 85 statements that PostgreSQL runs, all near [the last six](4600-others-still-hid-some-names.md). | The lookups flag them. |
 | E3 | A login during a clean stop got 57014. `torture --secure` met this once; it was an old fault. | 57P01. |
 
 Q3 was found by reading: the server's rule says that its caller has confirmed the time. **Whoever removes a wait should search the comments for those who rely on it.** Random freezes showed it in one run of two, once.
@@ -45,9 +46,9 @@ a fill beside pauses, a split, twelve kinds of other writer and undo; and 11 res
 
 ## Left open
 
-- `WHEN OTHERS` hid 11 of 85 statements that PostgreSQL runs, all near [the last six](4600-others-still-hid-some-names.md). Seven were 42809 for a view, an index or a composite type, as in `CREATE TABLE (LIKE a_view)`.
+- `WHEN OTHERS` hides that `COMMENT ON COLUMN t.ctid` is refused. That is the only one of 138 statements, 53 of them new since the fix.
 - `PREPARE`, a Parse message, DDL and a `DO` that uses no table take no snapshot. A REPEATABLE READ block that begins so sees later commits than in PostgreSQL.
-- A table with another type of key can take the name of a dropped one. A divided feed then has one key in two parts.
+- A table with another type of key can take the name of a dropped one. A divided feed then has one key in two parts. It counts as a new table.
 
 ## The changes to existing tests
 
@@ -57,6 +58,8 @@ None eases a check of safety.
 |---|---|
 | `TestCutLinksStopNoStatementAndNoBuild` | It asks more than the known bug's test did: writes, a build and `status`. It ignores failures before the detour is found, and its cut spares etcd. |
 | `TestRecoveryFindsACommitThatTheRowsShardHasDecided`, `TestIfNotExistsDoesNotWaitForAJobThatWaitsForItsLocks`, `TestASlowCopyGoesOnWhileItMoves` | As strict. |
+| `TestTrapLateIngest` | As strict. It now waits for the fetch that its count needs. The ingest is still held until the tombstones are gone. |
+| `TestTheBackupAfterAnAcceptedLossIsFull`, `TestAChainOfFormatOneIsRestoredAndExtended` | As strict: they want the same periods from `verify`, which also reads the files. |
 | `TestNoNodeHasManyCallersInALargeCluster` | Its bounds rose from 18 and 31 to 31 and 57, because a round calls two relays. |
 | `TestAWriteIsRefusedBeforeItsEntriesFillTheNode`, `TestFinalErrorCrossesThePipe` | The first no longer has an empty table, and the second no longer asks that the error is permanent. |
 
