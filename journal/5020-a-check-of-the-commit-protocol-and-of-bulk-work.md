@@ -46,7 +46,7 @@ a fill beside pauses, a split, twelve kinds of other writer and undo; and 11 res
 
 ## Left open
 
-- `WHEN OTHERS` hides that `COMMENT ON COLUMN t.ctid` is refused. That is the only one of 138 statements, 53 of them new since the fix.
+- `WHEN OTHERS` hid that `COMMENT ON COLUMN t.ctid` is refused. That was the only one of 138 statements, 53 of them new since the fix. It has since been mended.
 - `PREPARE`, a Parse message, DDL and a `DO` that uses no table take no snapshot. A REPEATABLE READ block that begins so sees later commits than in PostgreSQL.
 - A table with another type of key can take the name of a dropped one. A divided feed then has one key in two parts. It counts as a new table.
 

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/syntax"
 )
@@ -92,7 +93,7 @@ func (c *Context) commentOnPart(s *pg.CommentStmt, set func(t *catalog.Table, na
 func commentOnColumn(t *catalog.Table, name, comment string) error {
 	slot, ok := t.Column(name)
 	if !ok {
-		return pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", name, t.Name)
+		return pgnames.SystemColumn.Missing(name, pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", name, t.Name))
 	}
 	t.Columns[slot].Comment = comment
 	return nil
