@@ -76,12 +76,14 @@ type blockState struct {
 	isolation   string
 	readOnly    bool
 	began       time.Time
+	id          base.Timestamp  // see system.Session.TransactionID
 	catalogs    *catalog.Schema // see variables.CatalogSchema
 	firstSchema *catalog.Schema // likewise: that of the snapshot, if the block may keep its catalogs
 	statements  int
 	before      settings.Snapshot // what a rollback restores
 	savepoints  []savepoint
 	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
+	spills      *change.Spills                    // nil until txn spills: see spill.go
 	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
 	edits       []publicationEdit                 // those of detached that are about publications
 	channels    channelActions                    // of txn

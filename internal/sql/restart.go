@@ -40,9 +40,9 @@ const (
 	restartNeedsTime
 	// A write has had to read while its transaction had commit dependencies, or has lost an index that it relied on.
 	restartWrite
-	// A query has had the time confirmed beside its reads, and its snapshot has proved too old.
+	// A statement has had the time confirmed beside its reads or locks, and its snapshot has proved too old.
 	restartStale
-	// Such a query has got no confirmation, or has taken its table locks under a lease that had ended.
+	// Such a statement has got no confirmation, or has taken its table locks under a lease that had ended.
 	restartUnconfirmed
 	// An autocommit statement has failed to serialize.
 	restartConflict
@@ -57,7 +57,7 @@ const (
 	undoNothing     undo = iota
 	undoSnapshot         // the snapshot, if the attempt has taken it
 	undoWrites           // what the statement has written, and done to its session
-	undoQuery            // the transaction, if the statement has begun it
+	undoQuery            // the statement's writes, and the transaction if the statement has begun it and locked nothing
 	undoAllButLocks      // the transaction but for its row locks, and what the statement has done to its session
 	undoAll              // the same with the locks; the statement then waits for its retryTurn
 )
@@ -114,7 +114,8 @@ func (s *Session) mayWriteAgain(r *statementRun, failure error) bool {
 // judge is given the outcome of an attempt to answer the client, since an error is an answer too. It returns why the
 // statement must run again, or else the outcome that the client gets.
 func (s *Session) judge(ctx context.Context, r *statementRun, outcome error) (restart, error) {
-	why, err := s.unconfirmed(ctx, &r.query, r.portal.sent, outcome)
+	// An autocommit write may lose its table locks after it has had effects. The rules for conflicts deal with that.
+	why, err := s.unconfirmed(ctx, &r.query, r.portal.sent || r.writes && r.autocommit, outcome)
 	if why != noRestart || err == nil {
 		return why, nil
 	}
@@ -155,9 +156,12 @@ func (s *Session) undo(ctx context.Context, r *statementRun, why restart) {
 		b.keepChannelActions(r.write.channels)
 	case undoQuery:
 		r.query.begun = true
-		if r.query.first {
+		if r.query.first && (b.txn == nil || !b.txn.MayHoldLocks()) {
 			b.rollbackWrites()
+		} else { // it keeps its place at a row, whose next writers may have built on its update
+			b.txn.RollbackTo(r.query.writes)
 		}
+		s.variables.drawn.Remembered = r.before.drawn
 		b.transaction(r.autocommit).SetConfirmation(rule.confirmation)
 	case undoAllButLocks:
 		b.restartWithLocks()

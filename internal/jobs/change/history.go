@@ -53,6 +53,16 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 		}
 		records = append(records, r)
 	}
+	for _, id := range edit.Touched() {
+		r := pending[id]
+		if r.Needs&catalog.Spilled == 0 {
+			continue
+		}
+		if empty := edit.BeforeSpill(id); empty != nil {
+			r.At, r.Object, r.Checks = now, empty, edit.Schema().ObjectByID(id).ChecksDigest()
+			records = append(records, r)
+		}
+	}
 	for _, old := range edit.LostKeys(p.schema) {
 		records = append(records, history.Record{At: now, Object: old, ReservedAt: pending[old.ID].ReservedAt, LostKeys: true})
 	}

@@ -152,6 +152,8 @@ type ReadRequest[Q any] struct {
 	WantsVote bool // see clock.Vote
 	// Advances has the leader read at its vote's Floor, if that is above At.
 	Advances bool
+	// TimeLeft, if not 0, is how long the statement of a scan has until its timeout. It is new in wire.V7.
+	TimeLeft time.Duration
 	one      [1]Q // most requests have no more, and decode in one allocation
 }
 
@@ -164,6 +166,9 @@ func (r *ReadRequest[Q]) Wire(c *wire.Codec) {
 	wire.Slice(c, &r.Questions, func(c *wire.Codec, q *Q) { any(q).(wire.Message).Wire(c) })
 	if c.Since(wire.V6, r.WantsVote || r.Advances) {
 		c.Flags(&r.WantsVote, &r.Advances)
+	}
+	if c.Since(wire.V7, r.TimeLeft != 0) {
+		wire.Int(c, &r.TimeLeft)
 	}
 }
 
@@ -315,11 +320,15 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
+	// TimeLeft, if not 0, is how long the statement has until its timeout. It is new in wire.V7.
+	TimeLeft time.Duration
 	// Interactive asks for the reply's Term.
 	Interactive bool
 	Tenure      Tenure
 	// Confirm takes no lock, but asks whether the transaction can still rely on those that it names.
 	Confirm bool
+	// Unconfirmed says that At may be behind the time quorum, and asks for the reply's LeaseEnd and Vote. It is new in wire.V7.
+	Unconfirmed bool
 }
 
 // A Tenure is what a transaction knows of the locks that a shard has granted it. It is zero if it relies on none.
@@ -359,6 +368,10 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 		r.Tenure.Wire(c)
 		c.Bool(&r.Confirm)
 	}
+	if c.Since(wire.V7, r.TimeLeft != 0 || r.Unconfirmed) {
+		wire.Int(c, &r.TimeLeft)
+		c.Bool(&r.Unconfirmed)
+	}
 }
 
 // A LockReply answers a prefix of its request's locks.
@@ -368,6 +381,10 @@ type LockReply struct {
 	Holder ID     // of the next lock, if that is why the reply stops short; with a redirect, one whose commit is overdue
 	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
 	Term   uint64 // the leader's
+
+	// These answer an Unconfirmed request, and are new in wire.V7.
+	LeaseEnd base.Timestamp // of the leader's read lease: no successor had committed at or below it
+	Vote     clock.Vote
 }
 
 // Wire implements wire.Message.
@@ -378,6 +395,10 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	if c.Since(wire.V3, r.Lost || r.Term != 0) {
 		c.Bool(&r.Lost)
 		wire.Uint(c, &r.Term)
+	}
+	if c.Since(wire.V7, r.LeaseEnd != 0 || r.Vote != clock.Vote{}) {
+		wire.Int(c, &r.LeaseEnd)
+		r.Vote.Wire(c)
 	}
 }
 

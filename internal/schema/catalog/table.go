@@ -46,6 +46,9 @@ type Table struct {
 	// FullIdentity makes the change feed give the whole of a row that is updated or deleted. It is set only since wire.V6.
 	FullIdentity bool `json:",omitzero"`
 
+	// Expiry is nil unless its rows expire. It is set only since wire.V7, and is never changed in place.
+	Expiry *Expiry `json:",omitzero"`
+
 	// Revision counts the transactions that have changed the object or come to depend on it.
 	Revision   uint64      `json:",omitzero"`
 	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE
@@ -84,6 +87,9 @@ type Column struct {
 	// Collation is "C", "POSIX", or empty for the default one. It is set only since wire.V6.
 	Collation string `json:",omitzero"`
 	HadNulls  bool   `json:",omitzero"` // NotNull was set later, so an older snapshot may still find a NULL
+
+	// Generated computes the value from the row's other columns: see generated.go. It is set only since wire.V7.
+	Generated *expr.Expr `json:",omitempty"`
 
 	// Written is the constant that Default was written as, if the column's type has changed its value. It is set only since wire.V6.
 	Written *expr.Expr `json:",omitempty"`
