@@ -186,7 +186,7 @@ def print_build(step: Step, machines: Sequence[Machine]) -> None:
         tails.append([kind, ", ".join(f"{n}: {cause}" for cause, n in Counter(causes.values()).most_common()),
                       f"{slowest.name}, {causes[slowest]}: {len(done[slowest])} tasks, {slowest.rates(began, last).get('stolen', 0):.1f} cores stolen; "
                       + ", ".join(f"{part} {seconds:.2f}" for part, seconds in task.parts.items() if seconds >= 0.005)])
-    print_table(["Seconds from the statement", "Machines", "Tasks", "Given up", "Began", "Half done", "90%", "The last", "Tail"], finishes)
+    print_table(['Seconds into "during"', "Machines", "Tasks", "Given up", "Began", "Half done", "90%", "The last", "Tail"], finishes)
     print_table(["Tasks that ended by the 90%", "Mean, s", "Shares of their time"], shares)
     print_table(["The mean machine", "Workers, cores", "Node", "Client and kernel", "Idle", "Stolen", "Sent, MB/s", "Written, MB/s", "Disk busy"], uses)
     print_table(["The last tenth", "Why", "The very last, and its last task in seconds"], tails)
@@ -212,7 +212,10 @@ def print_stages(title: str, phase: Json) -> None:
             bounds = (next((f"{bound:g}" for bound, below in buckets if below >= share * count), "inf") for share in (0.5, 0.99))
             seconds = counters.get(f"{metric}_sum{{{label}}}", 0)
             rows.append([found[3] if found[1] == "stage" else f"**whole {found[3]}**", count / requests, 1000 * seconds / count, *bounds, 1000 * seconds / requests])
-    print(f"\n## Requests at their gateways: {title}")
+    print(f"\n## Requests at their gateways: {title}\n")
+    calls = {found[1]: n for name, n in counters.items() if (found := re.fullmatch(r'transport_sent_messages_total\{method="(.*)"\}', name))}
+    print(f"A second, in all: {counters.get('clock_rounds_total', 0) / phase['seconds']:,.0f} rounds of the time, and calls of",
+          ", ".join(f"{method} {n / phase['seconds']:,.0f}" for method, n in Counter(calls).most_common(9)) + ".")
     print_table(["Stage", "For each request", "Mean, ms", "p50 is below", "p99 is below", "ms of the mean request"], rows)
 
 
@@ -228,7 +231,7 @@ def main(outs: Sequence[Path]) -> None:
         print_build(step, machines)
     for step in [s for s in steps if s.run["step"] == "traffic" and s.phase("steady")][-2:]:
         print_stages(f"{step.name}, with {step.run['busiest_order_percent']}% for the busiest order", step.phase("steady"))
-    for step in builds[:1]:
+    for step in [s for s in steps if s.run["step"] == "tallow" and s.phase("during")][:3]:
         for name in ("before", "during"):
             print_stages(f"{step.name}, {name}", step.phase(name))
 
