@@ -42,6 +42,9 @@ func onlyInserts(p *plan.Plan) bool {
 // BeginSpill implements table.Spiller.
 func (s spiller) BeginSpill(ctx context.Context, t *catalog.Table, pressure table.Pressure, untouched bool) (*catalog.Schema, error) {
 	b := &s.block
+	if err := b.txn.SettleConfirmation(ctx); err != nil { // a statement that has spilled cannot run again
+		return nil, err
+	}
 	schema, err := s.planner.schema(ctx)
 	if err != nil || !s.maySpill(schema, t, pressure) {
 		return nil, err

@@ -111,6 +111,10 @@ func TestASpillKeepsForeignKeysAndOtherWriters(t *testing.T) {
 		t.Errorf("a statement has spilled %d batches beside another writer", hits)
 	}
 
+	conn.Do("CREATE TABLE listed (n int PRIMARY KEY)")
+	conn.Do("INSERT INTO listed VALUES (1), (2), (3), (4), (5), (6), (7), (8)") // which has the time confirmed only as it runs
+	expect(t, conn, "SELECT sum(n) FROM listed", "36")
+
 	conn.Fails(pgerr.ForeignKeyViolation, "INSERT INTO child SELECT g, g"+series(1, 21))
 	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO child SELECT g + children() * 0"+series(1, 20))
 	conn.Do("BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO child SELECT g, g" + series(1, 21))

@@ -166,6 +166,10 @@ func onTasks(ctx context.Context, j job, do func(context.Context, int, *table.Ta
 }
 
 func (r *run) makeCursors(ctx context.Context, j job) error {
+	// A row that moves after its batch must count as new, however far the gateway's time was ahead.
+	if err := r.Clock.WaitPast(ctx, base.StoredTimestamp(j.StartedAt)); err != nil {
+		return err
+	}
 	if err := onTasks(ctx, j, func(ctx context.Context, _ int, t *table.Task) error { return r.Tables.MakeCursor(ctx, t) }); err != nil {
 		return err
 	}
