@@ -84,7 +84,8 @@ func TestANodeSpendsCallsOnlyWhereTheyShortenTheWait(t *testing.T) {
 func TestANodeWithBusyCoresKnowsASlowNetworkFromTheStart(t *testing.T) {
 	s := newSchedule(6)
 	for i := range 100 {
-		if s.note(new(round), 30*time.Millisecond); !s.isSlow() {
+		s.note(new(round), 30*time.Millisecond)
+		if !s.isSlow() {
 			t.Fatalf("after %d rounds: %+v", i+1, s)
 		}
 	}
