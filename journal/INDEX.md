@@ -141,6 +141,7 @@ This page is generated. [README.md](README.md) says how.
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | current. A much shorter window remains |
 | [2763](2763-start-again-as-often-as-it-must.md) | A build starts again as often as it must | current. Part of the bug is open |
 | [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
+| [4785](4785-what-is-left-of-p4-for-an-index-change.md) | The exceptions to P4 that an index change still has, and a way out of each | open. This is reasoning from [1033](1033-what-a-schema-change-waits-for.md), [2762](2762-a-write-leaves-a-doubt.md) and [2763](2763-start-again-as-often-as-it-must.md). No code was tried |
 | [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 
 ### Bugs that independent checks found
@@ -1415,6 +1416,7 @@ This page is generated. [README.md](README.md) says how.
 | [4051](4051-a-clock-for-limits-and-a-count-of-elections.md) | A clock for a test's limits, and a count of elections | current |
 | [4580](4580-a-check-of-the-promises-and-of-ci.md) | A check of the promises, and of the shorter CI | current |
 | [4601](4601-a-check-of-the-tests-that-the-block-rule-changed.md) | A check of the tests that changed with the rule for blocks | current |
+| [5020](5020-a-check-of-the-commit-protocol-and-of-bulk-work.md) | An independent check of the commit protocol, detours, worker copies and bulk work | current |
 
 ### Bugs that independent checks found
 
@@ -1462,3 +1464,4 @@ This page is generated. [README.md](README.md) says how.
 | [4620](4620-what-the-fixes-cost-the-main-job.md) | The fixes of wrong answers show no cost to the main job | current |
 | [4900](4900-pool-the-runs-and-judge-with-controls.md) | Pool a series' runs, and judge them beside controls | current. It replaces the rule of [0](000-the-main-job.md) for *unharmed* |
 | [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | current |
+| [4902](4902-where-the-time-goes-on-250-machines.md) | Where the time goes, on 250 machines and on the slice | current |
