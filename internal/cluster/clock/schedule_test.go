@@ -59,6 +59,24 @@ func TestTheMembersGetNoMoreRoundsInALargerCluster(t *testing.T) {
 	}
 }
 
+// Members that are overloaded make every round slow. That must not bring them more.
+func TestSlowRoundsBringTheMembersOfALargeClusterFewer(t *testing.T) {
+	for _, nodes := range []int{129, 250, 400} {
+		s := newSchedule(nodes)
+		s.spareCores = true
+		relays, before := nodes/s.groupSize*s.relaysPerGroup(), largeMemberRounds*11/10+nodes*savedRounds/2
+		for _, trip := range []time.Duration{3 * time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond} {
+			relay, other := playSchedule(s, 0, trip, 5000), playSchedule(s, 1, trip, 5000)
+			all := relays*relay.direct + (nodes-relays)*other.direct
+			if all >= before || other.relayed == 0 {
+				t.Errorf("%d nodes whose rounds take %v begin %d a second at the members, and one %d at its relays", nodes, trip, all, other.relayed)
+			}
+			t.Logf("%d nodes, %v: %d rounds a second", nodes, trip, all)
+			before = all
+		}
+	}
+}
+
 func TestANodeSpendsCallsOnlyWhereTheyShortenTheWait(t *testing.T) {
 	const trip = 3 * time.Millisecond
 	for name, c := range map[string]struct {
@@ -66,7 +84,7 @@ func TestANodeSpendsCallsOnlyWhereTheyShortenTheWait(t *testing.T) {
 		spare, relayed, asksAll bool
 		trips                   float64 // that a statement waits at most
 	}{
-		"few statements":             {400, 20, true, false, false, 1},
+		"few statements":             {400, 10, true, false, false, 1},
 		"many statements":            {9, 10_000, true, false, true, 1.2},
 		"many nodes":                 {64, 5000, true, false, true, 1.7},
 		"many nodes with busy cores": {64, 5000, false, false, false, 1.7},
