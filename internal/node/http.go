@@ -108,6 +108,9 @@ func (n *node) reportMetrics(w http.ResponseWriter, r *http.Request) {
 	} else {
 		readyGauge.Set(0)
 	}
+	if n.started.Load() && !n.leaving.Load() {
+		n.vitals.Export()
+	}
 	if n.credentials != nil {
 		certificateExpiry.Set(float64(n.credentials.Expires().Unix()))
 	}

@@ -3,8 +3,10 @@ package replica
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/resource/latency"
 	"ledgerline/internal/storage/raftlog"
 )
 
@@ -61,6 +63,12 @@ func (s *stallDetector) keepsUp(synced, end raftlog.Position, now int64) bool {
 func (h *Host) DiskHangs() bool {
 	writing, _ := h.log.Writing()
 	return h.stalled.Load() && writing > bulkStallTicks*tickInterval
+}
+
+// Syncs returns how long the log's recent writes took, and how long that in progress has taken.
+func (h *Host) Syncs() (*latency.History, time.Duration) {
+	writing, _ := h.log.Writing()
+	return &h.log.Syncs, writing
 }
 
 // DiskHangs is that of the replica's Host.

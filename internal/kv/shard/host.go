@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/base/ticker"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/kv/shard/heat"
 	"ledgerline/internal/kv/shard/rowcache"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/storage/store"
@@ -72,6 +73,7 @@ type Host struct {
 	takeovers    chan struct{}
 	scratchDir   string
 	scratchFiles atomic.Uint64
+	discards     discardMeter
 }
 
 // NewHost returns a Host that answers on the transport. It has no replicas until package replica
@@ -112,6 +114,8 @@ func (h *Host) Run(ctx context.Context) {
 		var pins, locks, attempts, inUse int
 		var hot []HotKey
 		var group *replica.Group // any one, since Flush sends the messages of all
+		now := time.Now()
+		h.discards.with(func(m *heat.Meter) { m.Age(now) })
 		h.eachLeader(func(l *leader) {
 			l.renewIfWanted()
 			if l.isInUse() {
@@ -119,6 +123,7 @@ func (h *Host) Run(ctx context.Context) {
 			}
 			group = l.group
 			l.locks.Age(renewalPeriod)
+			l.traffic.age(now)
 			l.cache.Trim()
 			l.hits = 0
 			l.locks.DropAbsent(h.suspectsGateway)

@@ -59,6 +59,7 @@ func (l *leader) readPages(ctx context.Context, at base.Timestamp, scans []shard
 			return err
 		}
 		l.countRead(scans[i].Index, at)
+		l.traffic.noteRead(scans[i].Index, scans[i].Start)
 	}
 	return l.runUnlocking(func() error {
 		shared := new(scanReader)

@@ -38,6 +38,8 @@ var queries = map[string]string{
 	"shards":     "SELECT * FROM ledgerline.shards ORDER BY id",
 	"indexes":    "SELECT * FROM ledgerline.indexes ORDER BY bytes DESC, name LIMIT 1000",
 	"hot_keys":   "SELECT * FROM ledgerline.hot_keys LIMIT 10",
+	"vitals":     "SELECT * FROM ledgerline.vitals ORDER BY node",
+	"findings":   "SELECT * FROM ledgerline.findings ORDER BY degrades DESC LIMIT 30",
 	// A number of JavaScript cannot hold a queryid.
 	"statements": `SELECT queryid::text, query, rolname, calls, rows, total_exec_time, mean_exec_time, max_exec_time
 		FROM pg_stat_statements LEFT JOIN pg_roles ON oid = userid ORDER BY total_exec_time DESC LIMIT 50`,

@@ -1,5 +1,5 @@
-// Package latency keeps the last minutes of a node's statement latencies, second by second, for the
-// console to draw. Prometheus's histograms have no past, and their buckets are too wide to show
+// Package latency keeps the last minutes of a node's latencies, second by second, for the console
+// and for package vitals. Prometheus's histograms have no past, and their buckets are too wide to show
 // whether a p99 has risen by half.
 package latency
 
@@ -75,6 +75,19 @@ func (h *History) Since(first int64) Series {
 		}
 	}
 	return series
+}
+
+// Recent returns one histogram for the whole seconds of a window that ends now.
+func (h *History) Recent(now time.Time, window time.Duration) Histogram {
+	sum := Histogram{}
+	for second, histogram := range h.Since(now.Add(-window).Unix()) {
+		if second < now.Unix() {
+			for bucket, count := range histogram {
+				sum[bucket] += count
+			}
+		}
+	}
+	return sum
 }
 
 // Add merges another node's series into s.

@@ -30,6 +30,7 @@ import (
 	"ledgerline/internal/sql/system/pgcatalog"
 	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/sql/usage"
+	"ledgerline/internal/sql/vitals"
 	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
@@ -52,6 +53,7 @@ type Cluster struct {
 	Activity   activity.Service
 	Advisory   *advisory.Service
 	TableLocks *tablelock.Service
+	Vitals     *vitals.Service
 }
 
 // A Session is what expr.Env.Session must be.
@@ -97,7 +99,7 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 	between := c.definitionsBetween(system)
 	system.Sets[between.Name] = between
 	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors, pgPreparedStatements,
-		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
+		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.vitalsView(), c.findingsView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
 	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.transactionIDFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		noteEffects(f)
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)

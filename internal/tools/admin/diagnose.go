@@ -99,8 +99,13 @@ func Diagnose(ctx context.Context, dsns []string) Status {
 	if s.sqlError != nil {
 		s.Status = Status{}
 	}
+	var reading sync.WaitGroup
+	if s.sqlError == nil {
+		reading.Go(func() { s.Findings, s.Vitals = readFindings(ctx, candidates) })
+	}
 	s.askPeers(ctx)
 	s.checkReach(ctx)
+	reading.Wait()
 	s.judge()
 	return s.Status
 }
@@ -218,6 +223,7 @@ func (s *survey) judge() {
 	for _, address := range addresses {
 		s.judgeNode(s.reports[address])
 	}
+	s.judgeFindings()
 	s.judgeLostWrites(addresses)
 	s.judgeShards()
 	s.judgeIndexes()

@@ -15,8 +15,10 @@ import (
 
 // A Status is the state of a cluster, as one of its nodes sees it.
 type Status struct {
-	Health   Health    `json:"health"` // Diagnose sets this and Problems
+	Health   Health    `json:"health"` // Diagnose sets this and the next three
 	Problems []Problem `json:"problems"`
+	Findings []Finding `json:"findings"`
+	Vitals   []Vitals  `json:"vitals"`
 	Nodes    []Node    `json:"nodes"`
 	Shards   []Shard   `json:"shards"`
 	Jobs     []Job     `json:"active_jobs"`
@@ -57,6 +59,10 @@ func (s Status) Print(w io.Writer) {
 		s.printViews(w)
 		fmt.Fprintln(w)
 	}
+	if len(s.Vitals) > 0 {
+		s.printVitals(w)
+		fmt.Fprintln(w)
+	}
 	fmt.Fprintf(w, "The cluster is %s.\n", s.Health)
 	for _, problem := range s.Problems {
 		fmt.Fprintf(w, "\n* %s\n", strings.ReplaceAll(problem.What, "\n", "\n  "))
@@ -64,6 +70,7 @@ func (s Status) Print(w io.Writer) {
 			fmt.Fprintf(w, "  %s\n", strings.ReplaceAll(remedy, "\n", "\n      "))
 		}
 	}
+	s.printFindings(w)
 }
 
 func (s Status) printViews(w io.Writer) {

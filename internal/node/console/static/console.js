@@ -4,6 +4,7 @@ import {card} from './card.js';
 import {isBuild} from './change.js';
 import {latencyChart} from './chart.js';
 import {bytes, cells, count, duration, h, largest, legend, meter, milliseconds, pill, sum, table, update} from './dom.js';
+import {findings, isDegraded, vitals} from './findings.js';
 import {followJobs, jobCards, press, recentJobs, redrawing, refusalNotice} from './jobs.js';
 import {current, page, poll, problem, serves, spans, state} from './state.js';
 import {statementsPage} from './statements.js';
@@ -21,7 +22,7 @@ function health() {
   if (problem('status')) return pill('bad', 'No answer');
   if (!status) return pill('idle', 'Connecting');
   if (!serves(status) || shards.includes('leaderless')) return pill('bad', 'Not serving');
-  if (shards.includes('lacking') || members().some(node => !node.live)) return pill('warn', 'Degraded');
+  if (shards.includes('lacking') || members().some(node => !node.live) || isDegraded()) return pill('warn', 'Degraded');
   if (problem('nodes') || problem('shards')) return pill('warn', 'Unknown');
   return current('nodes') && current('shards') ? pill('good', 'Healthy') : pill('idle', 'Connecting');
 }
@@ -109,7 +110,7 @@ function hotKeys() {
   ]) : h('p.empty', 'No writer has waited for a lock lately.'));
 }
 
-const overviewPage = () => [tiles(), jobCards(), traffic(), indexes(), nodes(), h('div.pairs', hotKeys(), shards()), recentJobs()];
+const overviewPage = () => [tiles(), jobCards(), findings(), traffic(), indexes(), nodes(), vitals(), h('div.pairs', hotKeys(), shards()), recentJobs()];
 
 function draw() {
   const tab = (name, text) => h('a', {href: `#/${name}`, 'aria-current': page() === name && 'page'}, text);

@@ -33,6 +33,7 @@ const sources = Object.fromEntries([
   ['status', {every: 2, read: () => call('/status')}], ['latency', {every: 2, page: 'overview', read: readLatency}],
   view('jobs', 1, 'overview'), view('job_shards', 1, 'overview'), view('nodes', 2),
   view('shards', 5), view('indexes', 5, 'overview'), view('hot_keys', 5, 'overview'), // these ask every shard
+  view('findings', 5), view('vitals', 5, 'overview'), // and these every node
   view('statements', 5, 'statements'), view('advice', 20, 'statements', 65),
 ]);
 
