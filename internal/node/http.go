@@ -101,6 +101,8 @@ var temporaryBytes = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "ledgerline_temporary_bytes", Help: "Temporary data of index builds, sorts and Raft snapshots, in memory and on disk.",
 })
 
+// reportMetrics answers /metrics. Between machines, two ratios there decide what the traffic costs: the transport's
+// messages and replies for each statement, and the Raft log's syncs for each commit.
 func (n *node) reportMetrics(w http.ResponseWriter, r *http.Request) {
 	temporaryBytes.Set(float64(spool.Held() + temporaryFileBytes(n.Dir)))
 	if n.fitness() == nil {

@@ -14,6 +14,8 @@ const phases = {scan: 'Scanning the table', load: 'Loading the index', verify: '
 
 // Beyond this many nodes, their schema versions are shown as counts.
 const maxNamedNodes = 12;
+// A build stops listing clashes at about this many.
+const maxDuplicates = 1000;
 
 export const isActive = job => job.status === 'running' || job.status === 'paused';
 
@@ -25,6 +27,8 @@ export const statusPill = job => isActive(job) && job.error ? pill('bad', 'rolli
 
 export const duplicatesTable = rows => h('div.duplicates', table(rows, [
   ['Clashing value', row => h('code', row.value)], ['In the row', row => h('code', row.primary_key)]]));
+
+export const countClashes = rows => `${count(rows.length)} clashing rows${rows.length >= maxDuplicates ? ', and perhaps more: the list is cut' : ''}`;
 
 export function changeCard(job, shards, nodes, duplicates) {
   const rollingBack = job.error != null;
@@ -61,12 +65,12 @@ function ladder(job, rising) {
 }
 
 function progress(job, shards) {
-  const share = job.rows_total ? job.rows_done / job.rows_total : 0;
+  const total = Math.max(job.rows_total, job.rows_done), share = job.rows_total ? job.rows_done / total : 0; // rows_total is an estimate
   const figure = (value, label) => h('div.figure', h('b', value), h('span', label));
   const done = shards.filter(shard => shard.state === 'done').length;
   return h('div.progress',
     h('div.figures',
-      figure(`${Math.floor(100 * share)}%`, `${count(job.rows_done)} of ${count(job.rows_total)} rows`),
+      figure(`${Math.floor(100 * share)}%`, `${count(job.rows_done)} of ${count(total)} rows`),
       figure(duration(Math.max((job.now_ms - job.started_at) / 1000, 1)), 'so far'),
       figure(job.seconds_left == null ? '–' : duration(Math.max(job.seconds_left, 1)), 'left')),
     h('div.bar', {role: 'progressbar', 'aria-valuenow': Math.floor(100 * share)}, h('i', {style: `width: ${(100 * share).toFixed(1)}%`})),

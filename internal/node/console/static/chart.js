@@ -29,9 +29,9 @@ export function latencyChart({points, marks, now, span, width}) {
     }
     return h(`path.series.${kind}`, {d: path});
   };
-  let labelsEnd = 0;
+  let labelsEnd = -Infinity;
   const band = ({from, to, label}) => {
-    const labelled = x(from) >= labelsEnd, at = Math.min(x(from), width - right - 6.5 * label.length);
+    const at = Math.min(x(from), width - right - 6.5 * label.length), labelled = at >= labelsEnd;
     if (labelled) labelsEnd = at + 7 * label.length;
     return h('g.mark', h('rect', {x: x(from), y: top, width: Math.max(x(to) - x(from), 2), height: height - top - bottom}),
       h('line', {x1: x(from), x2: x(from), y1: top, y2: height - bottom}), labelled && h('text', {x: at, y: top - 8}, label));

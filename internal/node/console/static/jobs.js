@@ -1,20 +1,23 @@
 // The list of schema changes, and the presses of their buttons.
 
 import {card} from './card.js';
-import {changeCard, duplicatesTable, isActive, isBuild, statusPill} from './change.js';
-import {count, duration, h, pill, table} from './dom.js';
+import {changeCard, countClashes, duplicatesTable, isActive, isBuild, statusPill} from './change.js';
+import {duration, h, pill, table} from './dom.js';
 import {call, current, refresh} from './state.js';
 
-const maxCards = 8, maxRecent = 6;
+const maxCards = 8, maxRecent = 6, maxFailed = 10;
 // In milliseconds: how long a person needs to see that the page has moved, and to read a refusal.
 const reactionTime = 700, refusalTime = 8000;
 
 const opened = Date.now(), dismissed = new Set(), ended = new Set(), duplicates = new Map(); // by the job's id
 let refusal = null, pointer = null, movedAt = -Infinity;
 
+// latest returns so many of the jobs that have ended, and the failed ones before those, whose reasons are still wanted.
+const latest = (jobs, most) => jobs.filter(job => !isActive(job)).filter((job, i) => i < most || job.status === 'failed').slice(0, most + maxFailed);
+
 // followJobs reads what follows from the end of a job.
 export async function followJobs() {
-  const fresh = (current('jobs') ?? []).filter(job => !isActive(job)).slice(0, maxCards).filter(job => !ended.has(job.id));
+  const fresh = latest(current('jobs') ?? [], maxCards).filter(job => !ended.has(job.id));
   for (const job of fresh) ended.add(job.id);
   await Promise.all([fresh.length && refresh('indexes'), ...fresh.filter(job => job.error?.includes('SQLSTATE 23505')).map(job =>
     call(`/api/jobs/${job.id}/duplicates`).then(rows => duplicates.set(job.id, rows), () => ended.delete(job.id)))]);
@@ -31,11 +34,11 @@ export function jobCards() {
 }
 
 export function recentJobs() {
-  const clashes = rows => rows?.length > 0 && h('details', h('summary', `${count(rows.length)} clashing rows`), duplicatesTable(rows));
+  const clashes = rows => rows?.length > 0 && h('details', h('summary', countClashes(rows)), duplicatesTable(rows));
   const what = job => h('div', {'data-key': job.id}, h('code.clipped', {title: job.statement}, job.statement),
     job.status === 'failed' && h('p.reason', job.error), clashes(duplicates.get(job.id)));
   return card('jobs', 'Recent changes', null, jobs => jobs.every(isActive) ? h('p.empty', 'No change has ended yet.') :
-    table(jobs.filter(job => !isActive(job)).slice(0, maxRecent), [
+    table(latest(jobs, maxRecent), [
       ['Job', job => String(job.id)], ['Statement', what],
       ['Result', job => isBuild(job) && job.index_state === 'readable' ? pill('good', 'readable') : statusPill(job)],
       ['>Took', job => duration((job.finished_at - job.started_at) / 1000)],

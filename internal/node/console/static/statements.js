@@ -17,7 +17,7 @@ function advice() {
 
 function statements() {
   const advised = statement => (current('advice') ?? []).filter(row => row.action === 'create' && row.queryids.includes(statement.queryid));
-  return card('statements', ['Costliest statements', h('small', 'of all nodes, since they started')], null, rows => rows.length ? table(rows, [
+  return card('statements', ['Costliest statements', h('small', 'of the nodes that answer, since they started')], null, rows => rows.length ? table(rows, [
     ['Statement', row => [h('code.query', row.query), advised(row).map(({statement}) => h('p.advised', pill('good', 'needs'), h('code.whole', statement)))]],
     ['User', row => row.rolname ?? '–'], ['>Calls', row => count(row.calls)], ['>Rows a call', row => count(row.rows / row.calls)],
     ['>Mean', row => milliseconds(row.mean_exec_time)], ['>Longest', row => milliseconds(row.max_exec_time)],

@@ -1,0 +1,53 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestTheConsoleNamesACauseAndKeepsAnOldFailure(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Secure: true})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT i, i / 2 FROM generate_series(1, 3000) i")
+	conn.Fails(pgerr.UniqueViolation, "CREATE UNIQUE INDEX by_n ON t (n)")
+	for i := range 9 {
+		conn.Do(fmt.Sprintf("CREATE TABLE later%d (id int PRIMARY KEY)", i))
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 12 {
+		conn := c.Node(1).Connect()
+		writers.Go(func() {
+			for ctx.Err() == nil { // a failure only leaves the row cooler
+				_ = conn.Try("SELECT n FROM t WHERE id = 7 FOR UPDATE; SELECT pg_sleep(0.1)")
+			}
+		})
+	}
+
+	b := openConsole(t, c, c.Node(1))
+	b.shows("#findings", "hot keythe key (id)=(7) of t is hot")
+	b.shows("#vitals tbody", "%")
+	b.shows("#jobs summary", "the list is cut")
+	b.fits()
+	b.photograph("findings")
+
+	// No cluster gives these on demand: more rows than were estimated, and two long labels at the chart's right edge.
+	b.run(chromedp.Evaluate[chromedp.Void](`void Promise.all([import(location.origin + '/static/change.js'), import(location.origin + '/static/chart.js')]).then(([change, chart]) => {
+		window.overrun = change.changeCard({id: 1, status: 'running', pace: 'auto', rows_done: 120, rows_total: 100}, [], []).textContent;
+		const marks = [{from: 60, to: 61, label: 'short'}, {from: 99, to: 100, label: 'long'.repeat(20)}];
+		window.labels = chart.latencyChart({points: [], marks, now: 100, span: 100, width: 1000}).querySelectorAll('.mark text').length;
+	})`))
+	b.holds("!!window.overrun?.includes('100%120 of 120 rows') && window.labels === 1")
+}
