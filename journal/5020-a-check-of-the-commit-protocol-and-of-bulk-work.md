@@ -16,7 +16,7 @@ The check was made without having written any of the code. It read each change f
 | S1 | After a spill, `SET CONSTRAINTS ALL IMMEDIATE` passed with orphans. A stable function in a bulk job saw the earlier batches. | Checked, and refused. |
 | P4e | A block that has spilled stalls index changes on that table, as `LOCK TABLE` does. | Documented. |
 | C2 | [A divided feed](5040-no-row-moves-between-the-parts-of-a-feed.md) kept the rows that were deleted while their table was unlogged, and the key could change meanwhile. | `SET UNLOGGED` is refused. |
-| G1 | `WHEN OTHERS` hid 11 of 85 statements that PostgreSQL runs, all near [the last six](4600-others-still-hid-some-names.md). | The lookups flag them. |
+| G1 | `WHEN OTHERS` hid 11 of 85 statements that PostgreSQL runs, all near [the last six](4600-others-still-hid-some-names.md). | The lookups flag them. A second try, of 138, found one more, which was mended too. |
 | E3 | A login during a clean stop got 57014. `torture --secure` met this once; it was an old fault. | 57P01. |
 
 Q3 was found by reading: the server's rule says that its caller has confirmed the time. **Whoever removes a wait should search the comments for those who rely on it.** Random freezes showed it in one run of two, once.
@@ -44,6 +44,8 @@ They met frozen nodes, unsure clocks, kills of one, two and all nodes, pauses, l
 These held too: two older black-box checkers, with 38,000 operations; `torture --faults sever-link`; 608 queries with an `OFFSET`; about 80 directed cases of fills, jobs and generated columns;
 a fill beside pauses, a split, twelve kinds of other writer and undo; and 11 restores across fills and generated columns. Six more moments followed DDL, and were refused as documented. A fill with 60 covering indexes kept a node at 234 of its 256 MB.
 
+The check missed two faults that were mended later: a spill could begin before its statement's time was confirmed, and a bulk job before its start had passed.
+
 ## Left open
 
 - `WHEN OTHERS` hid that `COMMENT ON COLUMN t.ctid` is refused. That was the only one of 138 statements, 53 of them new since the fix. It has since been mended.
@@ -65,4 +67,6 @@ None eases a check of safety.
 
 ## No verdict
 
-Upgrades and old data (U1 to U4), security (X1 to X10), zones, moves of replicas, real power cuts, the feed under faults (C1, C3), notifications, searches, statistics, `backup prune`, and clusters of more than five nodes. Two relays ran only by their switch.
+A run of `torture --secure --faults sever-link,kill,stop --hot-row --table-locks --migrations` for 45 s saw no violation, but did not pass: it never reached a staged block. It was not repeated at full length.
+
+These were not tried, or too little: upgrades and old data (U1 to U4), security (X1 to X10), zones, moves of replicas, real power cuts, the feed under faults (C1, C3), notifications, searches, statistics, `backup prune`, and clusters of more than five nodes. Two relays ran only by their switch.
