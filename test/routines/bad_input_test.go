@@ -103,12 +103,12 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 	conn.Fails(pgerr.FeatureNotSupported, fmt.Sprintf(readsField, "backend_xid"))
 	conn.Do(fmt.Sprintf(readsField, "nothing"))
 	for valid, code := range map[string]pgerr.Code{
-		"to_timestamp('2024', 'YYYY')": pgerr.FeatureNotSupported,
+		"to_timestamp('2024', 'IYYY')": pgerr.FeatureNotSupported,
 		"row_to_json(ROW(1), true)":    pgerr.FeatureNotSupported,
 		"inet '10.0.0.1' + 1":          pgerr.FeatureNotSupported,
 		"unnest('a'::tsvector)":        pgerr.FeatureNotSupported,
 		"to_tsvector('german', 'a')":   pgerr.FeatureNotSupported,
-		"to_date('2024', 'YYYY')":      pgerr.FeatureNotSupported,
+		"to_number('2024', '9999')":    pgerr.FeatureNotSupported,
 		"regexp_count('a', 'a', 1)":    pgerr.FeatureNotSupported,
 		`'a.' ~ '(a{1,63}\.){1,127}'`:  pgerr.InvalidRegularExpression,
 		"'a' ~ repeat('a', 33000)":     pgerr.InvalidRegularExpression,

@@ -84,9 +84,29 @@ func (g generator) searchExpression() string {
 // Indexes hold such values, so no release may change them.
 const searchDigest = 0xe381cb2b5932748e
 
-// TestTextSearchAnswersAsPostgres evaluates random expressions of text search and trigrams. With -postgres it shows those that differ.
 func TestTextSearchAnswersAsPostgres(t *testing.T) {
 	t.Parallel()
+	compareExpressions(t, generator.searchExpression, searchDigest)
+}
+
+func (g generator) headline() string {
+	text := g.list(pick(g, 3, 12, 40), " ", func() string { return pick(g, g.sentence(), g.sentence(), "those elephants wander", g.noise()) })
+	options := g.list(4, pick(g, ", ", " ", ","), func() string {
+		return pick(g, fmt.Sprintf("MinWords=%d, MaxWords = %d", 1+g.IntN(4), 4+g.IntN(8)), fmt.Sprint("minwords=1 MAXWORDS=", 2+g.IntN(4)), fmt.Sprint("MaxFragments=", g.IntN(5)),
+			fmt.Sprint("ShortWord=", g.IntN(6)), pick(g, "StartSel=[", `StopSel="]"" "`, `"FragmentDelimiter"=E'\\'''`, "StartSel=007", "StopSel=''"),
+			pick(g, "MaxFragments=50", "MaxFragments=2", "MaxFragments=1", pick(g, "HighlightAll=yes MinWords=2 MaxWords=9", "Size=1", "MinWords=x", "StartSel", "StopSel='")))
+	})
+	query := pick(g, "to_tsquery("+quote(g.textQuery(g.IntN(4)))+")", quote(g.textQuery(2))+"::tsquery", "websearch_to_tsquery("+quote(pick(g, g.sentence(), g.word()))+")")
+	return "ts_headline(" + pick(g, "", "'english', ", "'simple', ") + quote(text) + ", " + query + pick(g, "", ", "+quote(options), ", "+quote(options), ", "+quote(options)) + ")"
+}
+
+func TestHeadlinesAreThoseOfPostgres(t *testing.T) {
+	t.Parallel()
+	compareExpressions(t, generator.headline, 0xe288b600f1711f64)
+}
+
+// compareExpressions evaluates random expressions. With -postgres it shows those that differ.
+func compareExpressions(t *testing.T, expression func(generator) string, want uint64) {
 	evaluator := func(dsn string) func(string) string {
 		conn, err := pgconn.Connect(t.Context(), dsn)
 		if err != nil {
@@ -112,14 +132,14 @@ func TestTextSearchAnswersAsPostgres(t *testing.T) {
 	}
 	g, digest := generator{rand.New(rand.NewPCG(*seed, 0))}, fnv.New64a()
 	for range 2 * *queries {
-		sql := "SELECT " + g.searchExpression()
+		sql := "SELECT " + expression(g)
 		got := ours(sql)
 		digest.Write([]byte(got))
 		if theirs != nil && got != theirs(sql) {
 			t.Errorf("%s\n got %s\nwant %s", sql, got, theirs(sql))
 		}
 	}
-	if *seed == 1 && *queries == 1500 && digest.Sum64() != searchDigest {
+	if *seed == 1 && *queries == 1500 && digest.Sum64() != want {
 		t.Errorf("the answers have the digest %#x, which is not that of PostgreSQL's: run with -postgres", digest.Sum64())
 	}
 }

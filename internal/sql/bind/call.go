@@ -68,14 +68,12 @@ func (b *Binder) function(name string, args []*expr.Expr) (*expr.Expr, error) {
 		return args[0], nil // see rowsAsJSON
 	case namesType && kind != datum.Enum && kind != datum.Unknown && len(args) == 1 && expr.CoercionOf(args[0].Type, kind.Type()) <= expr.Explicit:
 		return b.coerce(args[0], kind.Type(), expr.Explicit)
-	case len(args) == 1 && takesSearchConfig(overloads):
+	case takesSearchConfig(overloads) && lacksSearchConfig(name, args):
 		return b.withSearchConfig(name, args)
 	case name == "age" && len(args) == 1 && !args[0].Type.Is(datum.XID):
 		args = []*expr.Expr{expr.NewCall(expr.Builtins("current_date")[0]), args[0]}
 	case name == "row_to_json" && len(args) == 2: // the row has become JSON by now
 		return nil, b.unresolved(name, []datum.Type{datum.Unknown.Type(), args[1].Type}, false)
-	case name == "to_char" && len(args) == 2 && args[0].Type.Is(datum.Unknown) && mayBeText(args[1]):
-		return nil, pgerr.Unsupported("to_char of a number or an interval")
 	case name == "pg_typeof" && len(args) == 1 && args[0].Type.Enum != nil: // whose name depends on search_path
 		call, err := b.Apply(name, overloads, args)
 		if err != nil {

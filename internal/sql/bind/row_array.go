@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -118,4 +119,27 @@ func (s clauseBinder) fieldOfRelation(n *pg.A_Indirection) *expr.Expr {
 	}
 	found, _ := Scope{relation}.lookUp(name.Sval, true, nil)
 	return found
+}
+
+// FieldsOfNull returns the fields of NULL::type, which tells a function what rows to return.
+func (b *Binder) FieldsOfNull(function string, n *pg.Node) (fields []expr.Field, _ error) {
+	cast := n.GetTypeCast()
+	if !cast.GetArg().GetAConst().GetIsnull() || len(cast.TypeName.ArrayBounds) > 0 || !b.isTransient() {
+		return nil, pgerr.Unsupported("%s in a stored definition, or with any first argument but NULL::type,", function)
+	}
+	t := b.Routines.RowType(cast.TypeName)
+	if t == nil {
+		_, err := b.TypeName(cast.TypeName)
+		return nil, cmp.Or(err, error(pgerr.Unsupported("%s for this type", function)))
+	}
+	for _, field := range FieldsOfTable(t) {
+		if field.Type.Kind.IsReg() || field.Collation != "" {
+			return nil, pgerr.Unsupported("the column %q in %s", field.Name, function)
+		}
+		fields = append(fields, expr.Field{Name: field.Name, Type: field.Type})
+	}
+	if fields == nil {
+		return nil, pgerr.Unsupported("%s for a type without columns", function)
+	}
+	return fields, nil
 }

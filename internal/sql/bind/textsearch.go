@@ -13,6 +13,13 @@ func takesSearchConfig(overloads []*expr.Func) bool {
 	return len(overloads) > 0 && len(overloads[0].Args) > 0 && overloads[0].Args[0].Is(datum.RegConfig)
 }
 
+func lacksSearchConfig(name string, args []*expr.Expr) bool {
+	if name != "ts_headline" {
+		return len(args) == 1
+	}
+	return len(args) == 2 || len(args) == 3 && !args[2].Type.Is(datum.TSQuery) && (args[1].Type.Is(datum.TSQuery) || args[0].Type.IsString())
+}
+
 // withSearchConfig binds a call that leaves the configuration to the session.
 func (b *Binder) withSearchConfig(name string, args []*expr.Expr) (*expr.Expr, error) {
 	current := b.Functions["get_current_ts_config"]

@@ -296,9 +296,29 @@ func (b *Builder) records(name string, args []*expr.Expr, definitions []*pg.Node
 		return Call{}, err
 	}
 	columns, err := b.definedColumns(name, definitions)
+	return recordsOfJSON(name, args, columns), err
+}
+
+// populatingFunctions take their columns from the type of their first argument. Each has the type of its second.
+var populatingFunctions = map[string]datum.Kind{
+	"json_populate_record": datum.JSON, "json_populate_recordset": datum.JSON, "jsonb_populate_record": datum.JSONB, "jsonb_populate_recordset": datum.JSONB,
+}
+
+func (b *Builder) populated(n *pg.FuncCall, scope bind.Scope, clause bind.Clause) (Call, error) {
+	name := functionName(n)
+	columns, err := b.binder.FieldsOfNull(name, n.Args[0])
 	if err != nil {
 		return Call{}, err
 	}
+	document := &pg.FuncCall{Funcname: n.Funcname, Args: n.Args[1:], FuncVariadic: n.FuncVariadic, AggDistinct: n.AggDistinct, AggFilter: n.AggFilter, AggOrder: n.AggOrder}
+	args, err := b.arguments(document, scope, clause)
+	if err == nil {
+		_, err = b.binder.Apply(name, []*expr.Func{{Name: name, Args: []datum.Type{populatingFunctions[name].Type()}}}, args)
+	}
+	return recordsOfJSON(name, args, columns), err
+}
+
+func recordsOfJSON(name string, args []*expr.Expr, columns []Column) Call {
 	call := Call{Name: name, Args: args, Columns: columns}
 	var names []string
 	var types []datum.Type
@@ -316,7 +336,7 @@ func (b *Builder) records(name string, args []*expr.Expr, definitions []*pg.Node
 		}
 		return rowsOf(env, values)
 	}
-	return call, nil
+	return call
 }
 
 const maxRecordColumns = 1600
@@ -390,6 +410,9 @@ func (b *Builder) callsInFrom(n *pg.Node, definitions []*pg.Node, lateral bind.S
 		return b.routineInFrom(n.GetFuncCall(), definitions, lateral, clause)
 	case returnsRecord != (len(definitions) > 0):
 		return nil, bind.ErrUnknownRecord
+	case populatingFunctions[name] != datum.Unknown && len(n.GetFuncCall().Args) == 2:
+		call, err := b.populated(n.GetFuncCall(), lateral, clause)
+		return []Call{call}, err
 	case !returnsRecord && !b.returnsSet(name):
 		value, err := b.binder.Expr(n, lateral, clause)
 		if err != nil {

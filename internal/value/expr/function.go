@@ -126,7 +126,7 @@ func Library() (all []*Func) {
 
 var builtins = index(arithmeticFunctions(), mathFunctions, stringFunctions, bytesFunctions,
 	patternFunctions, timeOperators, timeFunctions, genericFunctions,
-	arrayFunctions, regexpFunctions, collationFunctions, trigramFunctions, textSearchFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions, routineFunctions,
+	arrayFunctions, regexpFunctions, collationFunctions, trigramFunctions, textSearchFunctions, templateFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions, routineFunctions,
 	makeFunctions, binFunctions, unaccentFunctions, hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
 
 type evalFunc = func(*Env, Args) (datum.Datum, error)

@@ -21,6 +21,9 @@ var textSearchFunctions = []builtin{
 	{"plainto_tsquery(regconfig, text) tsquery copies=64 v6", toTSQuery(textsearch.Analyzer.PlainQuery)},
 	{"phraseto_tsquery(regconfig, text) tsquery copies=64 v6", toTSQuery(textsearch.Analyzer.PhraseQuery)},
 	{"websearch_to_tsquery(regconfig, text) tsquery copies=64 v6", toTSQuery(textsearch.Analyzer.WebQuery)},
+	{"ts_headline(regconfig, text, tsquery, ?text) text copies=32 v7", func(env *Env, a Args) (datum.Datum, error) {
+		return result(analyzer(env, a.At(0)).Headline(a.At(1).Text(), a.At(2).TSQuery(), a.or(3, datum.NewText("")).Text()))
+	}},
 
 	{"@@(tsvector, tsquery) bool v6", matchesQuery},
 	{"@@(tsquery, tsvector) bool v6", swapped(matchesQuery)},

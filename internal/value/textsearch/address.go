@@ -10,7 +10,7 @@ func (p *parser) address(start int) int {
 	for p.isInURL(end) {
 		end++
 	}
-	p.take(start, end)
+	p.takeAs(isWhole, start, end)
 	return p.take(p.take(start, host), end)
 }
 

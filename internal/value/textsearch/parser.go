@@ -9,15 +9,36 @@ import (
 
 // A parser splits a text into tokens as PostgreSQL's default one does. Its methods take an offset, and
 // most return the end of what they find there, or 0 for nothing. This file has words and numbers, address.go
-// hosts, URLs and paths, and markup.go the tags and entities, which are skipped.
+// hosts, URLs and paths, and markup.go the tags and entities, which have no lexemes.
 type parser struct {
 	text     string
-	emit     func(token string, isWord bool) // a word has only letters, and perhaps hyphens
+	emit     func(token string, k kind)
 	step     func(work int)
 	inScript bool // or in a style sheet
 
 	// A search that has failed would fail again from any place before these. Without them, time could grow with the square of the text.
 	noHostBefore, noPathBefore, noCommentBefore int
+}
+
+// A kind says what matters about a token.
+type kind uint8
+
+const (
+	isWord kind = 1 << iota // it has only letters, and perhaps hyphens
+	isNumber
+	isWhole // its parts follow, as tokens too
+	isBlank
+	isTag
+	isSyntax // an entity, or a URL's protocol
+
+	hasNoLexeme = isBlank | isTag | isSyntax
+)
+
+func wordIf(onlyLetters bool) kind {
+	if onlyLetters {
+		return isWord
+	}
+	return 0
 }
 
 // at returns 0 beyond the end.
@@ -84,7 +105,7 @@ func (p *parser) run() {
 		if end := p.token(i); end > 0 {
 			i = end
 		} else {
-			i = p.skipBlank(i)
+			i = p.takeAs(isBlank, i, p.skipBlank(i))
 		}
 	}
 }
@@ -93,7 +114,7 @@ func (p *parser) run() {
 func (p *parser) token(i int) int {
 	switch c := p.at(i); {
 	case c == '<':
-		return p.tag(i)
+		return p.takeAs(isTag, i, p.tag(i))
 	case p.inScript:
 		return 0
 	case p.isLetter(i) || p.isDigit(i):
@@ -101,11 +122,11 @@ func (p *parser) token(i int) int {
 	case (c == '-' || c == '+') && p.isDigit(i+1):
 		end, isVersion := p.number(i + 1)
 		if isVersion { // which has no sign
-			return i + 1
+			return p.takeAs(isBlank, i, i+1)
 		}
-		return p.take(i, end)
+		return p.takeAs(isNumber, i, end)
 	case c == '&':
-		return p.entity(i)
+		return p.takeAs(isSyntax, i, p.entity(i))
 	case c == '/' || c == '~' || c == '.':
 		return p.take(i, p.path(i, pathStart))
 	}
@@ -113,9 +134,11 @@ func (p *parser) token(i int) int {
 }
 
 // take emits a token that is no word, unless there is none.
-func (p *parser) take(start, end int) int {
+func (p *parser) take(start, end int) int { return p.takeAs(0, start, end) }
+
+func (p *parser) takeAs(k kind, start, end int) int {
 	if end > 0 {
-		p.emit(p.text[start:end], false)
+		p.emit(p.text[start:end], k)
 	}
 	return end
 }
@@ -133,7 +156,7 @@ func (p *parser) skipBlank(i int) int {
 func (p *parser) alphanumeric(start int) int {
 	end, digits := p.skipAlnum(start)
 	if !digits && (p.at(end) == ' ' || !p.isAny(end, ".-_@:/")) { // most words
-		p.emit(p.text[start:end], true)
+		p.emit(p.text[start:end], isWord)
 		return end
 	}
 	if address := p.address(start); address > 0 {
@@ -141,12 +164,12 @@ func (p *parser) alphanumeric(start int) int {
 	}
 	isLatin, isInteger := !digits && unichar.IsASCII(p.text[start:end]), p.skipDigits(start) == end
 	if number, _ := p.number(start); p.isDigit(start) && number > p.skipDigits(start) {
-		return p.take(start, number)
+		return p.takeAs(isNumber, start, number)
 	}
 	longer := 0
 	switch c := p.at(end); {
 	case isLatin && strings.HasPrefix(p.text[end:], "://"):
-		return end + len("://")
+		return p.takeAs(isSyntax, start, end+len("://"))
 	case c == '@' && digits:
 		longer = p.take(start, p.mailHost(end+1, 0))
 	case (isLatin || digits) && (c == '/' || c == '.' && !isInteger):
@@ -154,10 +177,13 @@ func (p *parser) alphanumeric(start int) int {
 	case c == '-' && !isInteger:
 		longer = p.compound(start)
 	}
-	if longer == 0 {
-		p.emit(p.text[start:end], !digits)
+	switch {
+	case longer > 0:
+		return max(longer, end)
+	case isInteger:
+		return p.takeAs(isNumber, start, end)
 	}
-	return max(longer, end)
+	return p.takeAs(wordIf(!digits), start, end)
 }
 
 // number finds an integer, a decimal fraction with or without an exponent, or a version such as 8.3.0.
@@ -195,12 +221,16 @@ func (p *parser) compound(start int) int {
 	if end == first {
 		return 0
 	}
-	p.emit(p.text[start:end], !digits)
-	for part := range strings.SplitSeq(p.text[start:end], "-") {
-		p.emit(part, !strings.ContainsAny(part, "0123456789"))
+	p.emit(p.text[start:end], isWhole|wordIf(!digits))
+	for piece := range strings.SplitAfterSeq(p.text[start:end], "-") {
+		part, more := strings.CutSuffix(piece, "-")
+		p.emit(part, wordIf(!strings.ContainsAny(part, "0123456789")))
+		if more {
+			p.emit("-", isBlank)
+		}
 	}
 	if p.at(end) == '-' && p.isDigit(end+1) { // that is no sign
-		return end + 1
+		return p.takeAs(isBlank, end, end+1)
 	}
 	return end
 }

@@ -20,20 +20,31 @@ type Analyzer struct {
 	Reserve func(bytes int)
 }
 
-// analyze visits the lexeme of each token of a text. That of a stop word is empty.
+// analyze visits the lexemes of a text. That of a stop word is empty.
 func (a Analyzer) analyze(text string, visit func(lexeme string)) {
+	a.tokenize(text, func(_ string, k kind, lexeme string) {
+		if k&hasNoLexeme == 0 {
+			visit(lexeme)
+		}
+	})
+}
+
+// tokenize visits every token that is not too long.
+func (a Analyzer) tokenize(text string, visit func(token string, k kind, lexeme string)) {
 	var stems *stemmer
 	if a.English {
 		stems = stemmers.Get().(*stemmer)
 		defer stemmers.Put(stems)
 	}
-	p := parser{text: text, step: a.Step, emit: func(token string, isWord bool) {
+	p := parser{text: text, step: a.Step, emit: func(token string, k kind) {
 		switch {
 		case len(token) > lexeme.MaxBytes:
-		case isWord && a.English:
-			visit(stems.normalize(token))
+		case k&hasNoLexeme != 0:
+			visit(token, k, "")
+		case k&isWord != 0 && a.English:
+			visit(token, k, stems.normalize(token))
 		default:
-			visit(unichar.Lower(token))
+			visit(token, k, unichar.Lower(token))
 		}
 	}}
 	p.run()
