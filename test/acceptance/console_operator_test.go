@@ -25,10 +25,11 @@ func TestAnOperatorsJobsInTheConsole(t *testing.T) {
 	n := c.Node(1)
 	conn := n.Connect()
 	conn.Do(`CREATE TABLE orders (id int PRIMARY KEY, buyer int, code text UNIQUE, seller int, cents int, promo int);
-		CREATE INDEX by_seller ON orders (seller); CREATE INDEX by_promo ON orders (promo) WHERE promo > 0;
-		CREATE INDEX an_index_whose_name_an_object_relational_mapper_might_have_made ON orders (seller, cents DESC);
+		CREATE INDEX by_promo ON orders (promo) WHERE promo > 0;
 		CREATE TABLE others (id int PRIMARY KEY, a int)`)
 	conn.Do("INSERT INTO orders SELECT n, n % 500, n, n, least(n, 1999) FROM generate_series(1, 2000) AS n; INSERT INTO others VALUES (1, 1)")
+	conn.Do("CREATE INDEX by_seller ON orders (seller)")
+	conn.Do("CREATE INDEX an_index_whose_name_an_object_relational_mapper_might_have_made ON orders (seller, cents DESC)")
 	pretendRead(n, conn, "by_promo", 8*24*time.Hour)
 	conn = n.Connect()
 	page := openConsole(t, c, n)
@@ -41,7 +42,7 @@ func TestAnOperatorsJobsInTheConsole(t *testing.T) {
 			return fmt.Sprintf("[...document.querySelectorAll('#indexes tr')].find(row => row.cells[0].textContent == %q)?.textContent", index)
 		}
 		b.holds("/\\(promo\\) WHERE.*unused.*8 days ago/.test(" + row("by_promo") + ")")
-		b.holds("/\\(seller\\)unusedredundant with an_index_whose/.test(" + row("by_seller") + ")")
+		b.holds("/\\(seller\\)redundant with an_index_whose/.test(" + row("by_seller") + ")")
 		b.holds("/\\(code\\)unique\\d.*never/.test(" + row("orders_code_key") + ")")
 		b.holds("/\\(id\\)primary key\\d/.test(" + row("others_pkey") + ")")
 	})

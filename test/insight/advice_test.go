@@ -26,6 +26,7 @@ func TestAdvice(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	application, operator := c.Node(1).Connect(), c.Node(1).Connect()
+	operator.Do("SET ledgerline.new_index_grace = 0")
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		defer func() {
 			operator.Do(operator.Text("SELECT 'DROP TABLE ' || string_agg(quote_ident(tablename), ', ') || ' CASCADE' FROM pg_tables"))

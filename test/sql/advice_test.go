@@ -129,7 +129,7 @@ func TestAdviceOnIndexes(t *testing.T) {
 			return nil
 		})
 		const view = "SELECT name, reads, unused, coalesce(redundant_with, '-') FROM ledgerline.indexes WHERE name LIKE 'by%' ORDER BY 1"
-		want := []string{"by_cents|0|t|-", "by_cents_again|0|t|by_cents", fmt.Sprintf("by_seller|%d|f|-", reads), "by_seller_alone|0|t|by_seller"}
+		want := []string{"by_cents|0|f|-", "by_cents_again|0|f|by_cents", fmt.Sprintf("by_seller|%d|f|-", reads), "by_seller_alone|0|f|by_seller"}
 		wantRows(t, conn.Rows(view), want...)
 		cluster.Nodes[2].Kill()
 		wantRows(t, conn.Rows(view), want...)

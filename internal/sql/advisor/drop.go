@@ -6,52 +6,38 @@ import (
 	"time"
 
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/expr"
 )
 
 // An index adds about so much to the time of a write, and of each of its rows (journal 2021).
 const statementTime, rowTime = 100 * time.Microsecond, 2 * time.Microsecond
 
-// drops advises to drop the indexes that are unread, and then those that one of the rest makes redundant.
+// drops advises to drop the indexes that have a Mark.
 // Each drop must slow no statement, with the new indexes or without, even after the drops before it.
 func (a *advisor) drops(improved design, creations []Advice) (all []Advice) {
 	present := a.present
 	for _, t := range a.Planner.Schema.Tables() {
-		kept := t.Clone()
-		kept.Indexes = slices.DeleteFunc(slices.Clone(t.Indexes), func(index *catalog.Index) bool {
-			return !index.Primary && (!index.State.Reads() || index.Hidden || a.Planner.Schema.Invalid(index) != "")
-		})
-		for _, reasonToDrop := range []func(*catalog.Table, *catalog.Index) string{a.unread, redundant} {
-			for _, index := range slices.Backward(slices.Clone(kept.Indexes[1:])) { // of two alike, the older stays
-				reason := reasonToDrop(kept, index)
-				if reason == "" || index.Unique || slices.ContainsFunc(creations, func(c Advice) bool { return c.Index == index }) {
-					continue
-				}
-				fewer, improvedFewer := present.without(t.ID, index), improved.without(t.ID, index)
-				if !a.slows(t.ID, a.present, fewer) && (len(creations) == 0 || !a.slows(t.ID, improved, improvedFewer)) {
-					present, improved, all = fewer, improvedFewer, append(all, a.drop(t, index, reason))
-					kept.Indexes = slices.DeleteFunc(kept.Indexes, func(other *catalog.Index) bool { return other == index })
-				}
+		marks := Marks(a.Planner.Schema, t, a.Unread)
+		for _, index := range slices.Backward(t.Indexes) {
+			reason := marks[index.ID].reason()
+			if reason == "" || slices.ContainsFunc(creations, func(c Advice) bool { return c.Index == index }) {
+				continue
+			}
+			fewer, improvedFewer := present.without(t.ID, index), improved.without(t.ID, index)
+			if !a.slows(t.ID, a.present, fewer) && (len(creations) == 0 || !a.slows(t.ID, improved, improvedFewer)) {
+				present, improved, all = fewer, improvedFewer, append(all, a.drop(t, index, reason))
 			}
 		}
 	}
 	return all
 }
 
-// unread spares an index that a foreign key would read, however seldom a parent is deleted.
-func (a *advisor) unread(t *catalog.Table, index *catalog.Index) string {
-	column, plain := index.Keys[0].Column()
-	findsChildren := func(key catalog.ForeignKey) bool { return plain && slices.Contains(key.Columns, column) }
-	if since := a.Unread(index); since != "" && !slices.ContainsFunc(t.ForeignKeys, findsChildren) {
-		return fmt.Sprintf("It is unused: nothing has read it %s.", since)
-	}
-	return ""
-}
-
-func redundant(t *catalog.Table, index *catalog.Index) string {
-	if other := plan.RedundantWith(t, index); other != "" {
-		return fmt.Sprintf("It is redundant: %s finds the same rows.", expr.QuoteIdentifier(other))
+func (m Mark) reason() string {
+	switch {
+	case m.Unread != "":
+		return fmt.Sprintf("It is unused: nothing has read it %s.", m.Unread)
+	case m.RedundantWith != "":
+		return fmt.Sprintf("It is redundant: %s finds the same rows.", expr.QuoteIdentifier(m.RedundantWith))
 	}
 	return ""
 }

@@ -64,6 +64,7 @@ var known = []setting{
 	{name: "pg_trgm.word_similarity_threshold", initial: "0.6", apply: fraction},
 	{name: "pg_trgm.strict_word_similarity_threshold", initial: "0.5", apply: fraction},
 	{name: "ledgerline.detach", initial: "off", apply: flag(func(v *Values, on bool) { v.Detach = on })},
+	{name: "ledgerline.new_index_grace", initial: "1d", apply: duration(func(v *Values) *time.Duration { return &v.NewIndexGrace })},
 	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
 	{name: "ledgerline.copy_shard", apply: copyShard},
 	{name: "ledgerline.unseen_routines", apply: unseenRoutines},

@@ -33,6 +33,8 @@ const maxSettings = 1000
 
 // Values are the settings of a session. The fields are those that statements read.
 type Values struct {
+	NewIndexGrace time.Duration // for which an index that has been built, and never read, does not count as unused
+
 	Planner               plan.Options
 	StatementTimeout      time.Duration
 	LockTimeout           time.Duration

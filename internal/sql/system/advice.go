@@ -2,9 +2,6 @@ package system
 
 import (
 	"sync"
-	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -52,17 +49,7 @@ func (c Cluster) advise(env *expr.Env, system *plan.System) ([]advisor.Advice, e
 		Sample: func(t *catalog.Table, index *catalog.Index) (stats.Index, error) {
 			return c.sampleIndex(env, t, index, func(*pgerr.Error) {})
 		},
-		Unread: func(index *catalog.Index) string {
-			switch lastRead := orNull(reads[index.ID].LastRead, onWall); {
-			case !isUnused(index, lastRead):
-				return ""
-			case !lastRead.IsNull():
-				return "since " + lastRead.Time().Format(time.DateOnly)
-			case index.ReadableAt == 0:
-				return "since it was made"
-			}
-			return "since it was built, " + humanize.Time(onWall(index.ReadableAt).Time().Add(-time.Second))
-		},
+		Unread: func(index *catalog.Index) string { return unreadSince(env, index, reads[index.ID].LastRead, onWall) },
 	})
 }
 

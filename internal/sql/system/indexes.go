@@ -5,10 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/advisor"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -54,9 +57,21 @@ var pgIndexes = &plan.Source{
 // unusedAfter is how long an index must go without a read to count as unused again.
 const unusedAfter = 7 * 24 * time.Hour
 
-// isUnused is false for a unique index, which is in use whenever a row is written.
-func isUnused(index *catalog.Index, lastRead datum.Datum) bool {
-	return index.State.Reads() && !index.Unique && (lastRead.IsNull() || time.Since(lastRead.Time()) > unusedAfter)
+// unreadSince returns "" for an index that has been read lately, or built so lately that its queries may be yet to come.
+func unreadSince(env *expr.Env, index *catalog.Index, lastRead base.Timestamp, onWall func(base.Timestamp) datum.Datum) string {
+	if lastRead != 0 {
+		if at := onWall(lastRead).Time(); time.Since(at) > unusedAfter {
+			return "since " + at.Format(time.DateOnly)
+		}
+		return ""
+	}
+	if index.ReadableAt == 0 { // it came with its table
+		return "since it was made"
+	}
+	if built := onWall(index.ReadableAt).Time().Add(-time.Second); time.Since(built) >= sessionOf(env).NewIndexGrace() {
+		return "since it was built, " + humanize.Time(built)
+	}
+	return ""
 }
 
 func (c Cluster) indexesView() *plan.Source {
@@ -75,12 +90,22 @@ func (c Cluster) indexesView() *plan.Source {
 				return nil, err
 			}
 			onWall := c.wallClock(env)
+			unread := map[base.IndexID]string{}
+			for i, id := range ids {
+				_, index := schemaOf(env).IndexByID(id)
+				unread[id] = unreadSince(env, index, uses[i].LastRead, onWall)
+			}
+			var marked *catalog.Table
+			var marks map[base.IndexID]advisor.Mark
 			for i, id := range ids {
 				t, index := schemaOf(env).IndexByID(id)
+				if t != marked {
+					marked, marks = t, advisor.Marks(schemaOf(env), t, func(index *catalog.Index) string { return unread[index.ID] })
+				}
 				use, lastRead := uses[i], orNull(uses[i].LastRead, onWall)
 				rows = append(rows, row{
 					label(env, t.Sibling(index.Name)), label(env, t.FullName()), text(index.State.String()), datum.NewBool(!index.Invisible),
-					integer(use.Bytes), integer(use.Reads), lastRead, datum.NewBool(isUnused(index, lastRead)), orNull(plan.RedundantWith(t, index), text),
+					integer(use.Bytes), integer(use.Reads), lastRead, datum.NewBool(marks[id].Unread != ""), orNull(marks[id].RedundantWith, text),
 					orNull(string(schemaOf(env).Invalid(index)), text), text(index.ShortDefinition(t)), datum.NewBool(index.Unique), datum.NewBool(index.Primary),
 				})
 				if err := env.Step(len(t.Indexes) * comparisonWork); err != nil {

@@ -68,6 +68,7 @@ type Session interface {
 	CheckWritable(command string) error
 	AdvisoryLocks() *advisory.Session
 	LockTimeout() time.Duration
+	NewIndexGrace() time.Duration
 	Notify(ctx context.Context, channel, payload string) error
 	Channels() []string
 	Cursors() []Cursor

@@ -74,7 +74,7 @@ function indexes() {
     index.is_unique && pill('idle', index.is_primary ? 'primary key' : 'unique'), index.state !== 'readable' && pill('busy', index.state),
     !index.visible && pill('idle', 'invisible'), index.invalid && pill('bad', `invalid: ${index.invalid}`),
     index.unused && pill('warn', 'unused'), index.redundant_with && pill('warn', `redundant with ${index.redundant_with}`));
-  return card('indexes', ['Indexes', h('small', 'unused: not unique, and not read for a week or ever')], null, all => {
+  return card('indexes', ['Indexes', h('small', 'all that are unused or redundant can be dropped together')], null, all => {
     const most = largest(all, index => index.bytes);
     return all.length ? table(all, [
       ['Index', index => h('code', index.name)], ['Table', index => index.table_name], ['Columns', index => h('code', index.columns)], ['Notes', notes],
