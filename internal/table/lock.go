@@ -248,6 +248,7 @@ func (l locker) acquire(ctx context.Context, keys []txn.Key, limit txn.ValueLimi
 			row.Key = keys[len(rows)].Bytes
 			if row.Skipped {
 				row.Time = skipped
+				l.batch.noteSkipped(row.Key)
 			}
 			rows, limit.Bytes = append(rows, row.Entry), limit.Bytes-len(row.Value)
 		}
@@ -279,6 +280,7 @@ func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit t
 	if err := t.buffer.ChargeLocks(locks); err != nil {
 		return nil, err
 	}
+	t.spills.noteLocks(locks)
 	locked, err := t.kv.LockWithin(ctx, locks, wait, limit)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -48,6 +49,9 @@ func (s *Statement) eachKey(ctx context.Context, references []catalog.Reference,
 // presentStatement starts a statement that reads the present, whatever the transaction's isolation
 // level, and whose reads the commit does not validate. The caller must roll its reader back.
 func (t *Txn) presentStatement(ctx context.Context) (*Statement, error) {
+	if err := t.SettleConfirmation(ctx); err != nil {
+		return nil, err
+	}
 	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return nil, err
@@ -346,6 +350,8 @@ func (c *childSearch) visitChildren(ctx context.Context, act func(*removal, *Row
 	}
 	if mode != applyAction || !slices.ContainsFunc(removals, func(r removal) bool { return changesChildren(fk.actionFor(r)) }) {
 		scan.Limit = 1
+	} else {
+		scan.Certain = math.MaxInt64
 	}
 	rows, err := s.Scan(scan)
 	if err != nil {

@@ -123,6 +123,7 @@ func TestTrapLateIngest(t *testing.T) {
 	ingest.Hold()
 	conn.Do(createIndex)
 	ingest.AwaitHeld()
+	slow.Point("shard.ingested").AwaitHits(1) // it has fetched the entries, before a peer could collect any
 
 	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
 	c.eventually("the slow node to collect both versions of each row and entry", func() bool {
@@ -131,6 +132,30 @@ func TestTrapLateIngest(t *testing.T) {
 	ingest.Release()
 	c.auditLeaks() // which waits for the ingest to end
 	c.checkReplica(slow)
+}
+
+// The slow replica gets the files from the build after all, and does not fetch the entries.
+func TestABuildDoesNotWaitForItsSlowestCopy(t *testing.T) {
+	c, conn := start(t, 1, "backfill.patient-copies")
+	slow := c.Nodes[2]
+	slow.SetFault("node.cannot-lead", true)
+	c.awaitLeaders(conn, fmt.Sprint("leader <> ", slow.ID))
+	receiving := slow.Point("backfill.copy")
+	receiving.Hold()
+	c.hold("backfill.ingested")
+	job := detach(conn)
+	receiving.AwaitHeld()
+	c.release("backfill.ingested")
+	c.awaitJob(conn, job, "done")
+	slow.Point("shard.await-sst-set").AwaitHits(1)
+	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
+
+	receiving.Release()
+	c.auditLeaks()
+	c.checkReplica(slow)
+	if fetched := slow.Point("shard.fetch-sst-set").Hits(); fetched > 0 {
+		t.Errorf("the replica has fetched the entries %d times", fetched)
+	}
 }
 
 // Trap: a half-built index on 100/qty, or a key that is too long, fails a

@@ -12,7 +12,7 @@
 //  1. A write keeps its position until Truncate removes it.
 //  2. A row's writes form a chain, in which all but the last are superseded, and all have the base of the first.
 //  3. The payload is the sum of the keys and rows of the writes that are not superseded.
-//  4. Memory that is charged stays charged until Release.
+//  4. Memory that is charged stays charged until Release, unless Discard removes its writes.
 package writeset
 
 import (
@@ -290,7 +290,7 @@ const MaxBytes = 64 << 20
 
 // ErrTooLarge refuses a transaction that passes MaxBytes.
 var ErrTooLarge = pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: it may write at most %d MB", MaxBytes>>20).
-	WithHint("Commit in smaller pieces. For COPY, set ledgerline.copy_batch_rows.")
+	WithHint("Run a large UPDATE or DELETE with ledgerline.run_in_batches(). For a COPY into a table that has rows, set ledgerline.copy_batch_rows.")
 
 // Truncate goes back to so many writes and locked reads. The memory stays charged: the
 // arena cannot give it back.
