@@ -51,5 +51,5 @@ func (g generator) formattedNumber() string {
 
 func TestTemplatesAreThoseOfPostgres(t *testing.T) {
 	t.Parallel()
-	compareExpressions(t, func(g generator) string { return pick(g, g.byTemplate, g.byTemplate, g.formattedNumber)() }, 0x0)
+	compareExpressions(t, func(g generator) string { return pick(g, g.byTemplate, g.byTemplate, g.formattedNumber)() }, 0x78e72411ab6ce6c7)
 }
