@@ -20,7 +20,7 @@ func TestAllThatIsMarkedCanBeDroppedTogether(t *testing.T) {
 	gives(t, conn, marks)
 	gives(t, conn, drops)
 
-	conn.Rows("SELECT b FROM t WHERE a = 5")
+	conn.Rows("SELECT u FROM t WHERE a = 5") // of b it would be faster with the wider index, which the advice would then keep
 	testcluster.Eventually(t, "the read to be counted", func() error {
 		if conn.Int("SELECT reads FROM ledgerline.indexes WHERE name = 'by_a'") == 0 {
 			return errors.New("it is not")
