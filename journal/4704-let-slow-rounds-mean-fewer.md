@@ -24,7 +24,7 @@ Smaller clusters are as they were. No rule of safety is involved.
 | 250 | 4,120 | 1,840 | 970 |
 | 400 | 4,450 | 3,050 | 1,600 |
 
-These are from `go test ./internal/cluster/clock -v -run TestSlowRoundsBring`. **No cluster has measured this change.**
+These are from `go test ./internal/cluster/clock -v -run TestSlowRoundsBring`. [4903](4903-the-relays-on-250-machines.md) has since measured the change on 250 machines.
 
 ## What it costs
 

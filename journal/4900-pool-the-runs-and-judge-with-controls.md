@@ -27,3 +27,9 @@ If the controls count as harmed, the machine cannot tell, and the verdict says s
 A series that is too short is inconclusive whatever its figures. The quicker builds become, the more of them it needs: at 2 s each, ten.
 
 The search now warms up first, tries each doubling from 32 to 2,048 until the rate has twice been a tenth lower, and keeps the highest. Our first version stopped at one such fall, and in a rehearsal on busy cores that was a stall, at 8 connections.
+
+## The first series
+
+The first run of the mended benchmark had half an hour, so three builds and no controls ([raw results](../bench/results/tallow-pooled.txt)). Its host was busy, and one commit's peak ranged from 54,000 to 80,000.
+It still showed what the old search had hidden: our peak is at 1,024 connections, and at half of that the last release took 6.7 to 11.8 s, where the manual had quoted 4.3 at 512.
+The one quiet turn built in 2.8 s at PostgreSQL's rate. A full series, with controls and on a quiet machine, is still owed.

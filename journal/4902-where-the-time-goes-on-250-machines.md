@@ -1,6 +1,6 @@
 # Where the time goes, on 250 machines and on the slice
 
-Status: current.
+Status: current. [4903](4903-the-relays-on-250-machines.md) has the same table after the relays were mended.
 Subject: Benchmarks and runs on separate machines.
 
 These runs of `d0ed76f3` answer the two questions of [4901](4901-a-fleets-test-that-can-pass-or-fail.md). The borrowed VMs had eight cores each. Their packets pass through tunnels that use those cores,
