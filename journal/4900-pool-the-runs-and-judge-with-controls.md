@@ -31,5 +31,5 @@ The search now warms up first, tries each doubling from 32 to 2,048 until the ra
 ## The first series
 
 The first run of the mended benchmark had half an hour, so three builds and no controls ([raw results](../bench/results/tallow-pooled.txt)). Its host was busy, and one commit's peak ranged from 54,000 to 80,000.
-It still showed what the old search had hidden: our peak is at 1,024 connections, and at half of that the last release took 6.7 to 11.8 s, where the manual had quoted 4.3 at 512.
+Our peak was at 1,024 connections in every run. At half of that the last release took 6.7 to 11.8 s, where the manual had quoted 4.3 at 512; we cannot tell how much of that is the host.
 The one quiet turn built in 2.8 s at PostgreSQL's rate. A full series, with controls and on a quiet machine, is still owed.
