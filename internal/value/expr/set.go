@@ -81,7 +81,12 @@ func (b *arrayBuilder) addPart(env *Env, part string, t datum.Type) (err error) 
 	case part == "" || jsontext.KindOf(part) == jsontext.Null:
 	case t.Array && jsontext.KindOf(part) == jsontext.Array:
 		var elements arrayBuilder
+		isFirst := true
 		for _, member := range jsontext.Members(part) {
+			if isFirst && jsontext.KindOf(member) == jsontext.Array { // by which PostgreSQL counts the dimensions
+				return datum.ErrManyDimensions
+			}
+			isFirst = false
 			if err := elements.addPart(env, member, t.Elem()); err != nil {
 				return err
 			}
