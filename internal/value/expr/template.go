@@ -62,8 +62,11 @@ func numberToChar(_ *Env, a Args) (datum.Datum, error) {
 		return datum.Null, pgerr.Unsupported("this template for a number in to_char").WithHint("Use FM, 9, 0, commas, a point, and text before and after them.")
 	}
 	text, err := withDecimals(a.At(0), a.Type(0).Kind, len(parts[5]))
+	if err != nil {
+		return datum.Null, err
+	}
 	unquoted := func(literal string) string { return strings.ReplaceAll(literal, `"`, "") }
-	return result(unquoted(parts[2])+layOutNumber(text, parts[4], parts[5], parts[1]+parts[3] == "")+unquoted(parts[6]), err)
+	return result(unquoted(parts[2])+layOutNumber(text, parts[4], parts[5], parts[1]+parts[3] == "")+unquoted(parts[6]), nil)
 }
 
 // withDecimals prints a number with so many of them.
