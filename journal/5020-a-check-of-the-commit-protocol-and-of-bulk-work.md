@@ -63,10 +63,16 @@ None eases a check of safety.
 | `TestTrapLateIngest` | As strict. It now waits for the fetch that its count needs. The ingest is still held until the tombstones are gone. |
 | `TestTheBackupAfterAnAcceptedLossIsFull`, `TestAChainOfFormatOneIsRestoredAndExtended` | As strict: they want the same periods from `verify`, which also reads the files. |
 | `TestNoNodeHasManyCallersInALargeCluster` | Its bounds rose from 18 and 31 to 31 and 57, because a round calls two relays. |
-| `TestAWriteIsRefusedBeforeItsEntriesFillTheNode`, `TestFinalErrorCrossesThePipe` | The first no longer has an empty table, and the second no longer asks that the error is permanent. |
+| `TestAWriteIsRefusedBeforeItsEntriesFillTheNode`, `TestFinalErrorCrossesThePipe` | The first no longer has an empty table, and the second no longer asks that the error is permanent. `TestAFinalErrorIsPermanentAtTheSenderOfACopy` now asks that. No test watches the memory of the empty table's fill. |
+
+## A second check, of ef5aee65
+
+- `torture --secure --faults sever-link,kill,stop --migrations --table-locks` (seed 90417) and `torture --bulk` (seed 90533) passed at full length, with 40 faults each. The first reached a staged block only once. An earlier run of 45 s had reached none, and so had not passed.
+- The recorded load held on three nodes and on five, with 41,600 operations, under freezes, unsure clocks, kills, pauses, cuts, killed workers, and old and empty disks.
+- About 17,000 random statements were compared with PostgreSQL 15: `to_char` of numbers, `to_date`, `to_timestamp`, `ts_headline`, grouping sets, percentiles and `json_populate_record`. Two faults showed. A nested JSON array became a `text[]` of one dimension, `{[1],[2]}`. And `to_char` with `FM` panicked on a number that it meant to refuse, which is mended.
+- A `json` field keeps a string's escapes, such as `\u00e9`, which PostgreSQL decodes. In two other differences PostgreSQL was wrong: with `WHERE a = 1` and a `CUBE`, it ignored `ORDER BY a`.
+- After `backup prune`, five restores were right, and a pruned moment was refused.
 
 ## No verdict
 
-A run of `torture --secure --faults sever-link,kill,stop --hot-row --table-locks --migrations` for 45 s saw no violation, but did not pass: it never reached a staged block. It was not repeated at full length.
-
-These were not tried, or too little: upgrades and old data (U1 to U4), security (X1 to X10), zones, moves of replicas, real power cuts, the feed under faults (C1, C3), notifications, searches, statistics, `backup prune`, and clusters of more than five nodes. Two relays ran only by their switch.
+These were not tried, or too little: upgrades and old data (U1 to U4), security (X1 to X10), zones, moves of replicas, real power cuts, the feed under faults (C1, C3), notifications, searches, statistics, and clusters of more than five nodes. Two relays ran only by their switch.
