@@ -69,7 +69,7 @@ None eases a check of safety.
 
 - `torture --secure --faults sever-link,kill,stop --migrations --table-locks` (seed 90417) and `torture --bulk` (seed 90533) passed at full length, with 40 faults each. The first reached a staged block only once. An earlier run of 45 s had reached none, and so had not passed.
 - The recorded load held on three nodes and on five, with 41,600 operations, under freezes, unsure clocks, kills, pauses, cuts, killed workers, and old and empty disks.
-- About 17,000 random statements were compared with PostgreSQL 15: `to_char` of numbers, `to_date`, `to_timestamp`, `ts_headline`, grouping sets, percentiles and `json_populate_record`. Two faults showed. A nested JSON array became a `text[]` of one dimension, `{[1],[2]}`. And `to_char` with `FM` panicked on a number that it meant to refuse, which is mended.
+- About 17,000 random statements were compared with PostgreSQL 15: `to_char` of numbers, `to_date`, `to_timestamp`, `ts_headline`, grouping sets, percentiles and `json_populate_record`. Two faults showed. A nested JSON array became a `text[]` of one dimension, `{[1],[2]}`. And `to_char` with `FM` panicked on a number that it meant to refuse. Both now get 0A000.
 - A `json` field keeps a string's escapes, such as `\u00e9`, which PostgreSQL decodes. In two other differences PostgreSQL was wrong: with `WHERE a = 1` and a `CUBE`, it ignored `ORDER BY a`.
 - After `backup prune`, five restores were right, and a pruned moment was refused.
 

@@ -418,6 +418,7 @@ This page is generated. [README.md](README.md) says how.
 | [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
 | [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
 | [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
+| [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current |
 
 ### Bugs that independent checks found
 
@@ -618,6 +619,8 @@ This page is generated. [README.md](README.md) says how.
 | [4980](4980-what-job-queues-and-debezium-need.md) | What job queues and Debezium need | current |
 | [4982](4982-grouping-sets-are-one-grouping.md) | Grouping sets are one grouping | current |
 | [4984](4984-a-check-before-an-import.md) | A check before an import | current |
+| [4985](4985-headlines-templates-and-rows-from-json.md) | Headlines, templates, and rows from JSON | current |
+| [4986](4986-one-rule-for-marks-and-advice.md) | One rule for the marks and the advice | current |
 
 ### Bugs that independent checks found
 
@@ -1323,6 +1326,7 @@ This page is generated. [README.md](README.md) says how.
 | [2022](2022-a-console-that-shows-only-what-it-knows.md) | A console that shows only what it knows | current |
 | [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
 | [4864](4864-ready-fails-only-for-a-nodes-own-fault.md) | `/ready` fails for a node's own fault, and for no other | current |
+| [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current |
 
 ### Bugs that independent checks found
 
@@ -1464,4 +1468,5 @@ This page is generated. [README.md](README.md) says how.
 | [4620](4620-what-the-fixes-cost-the-main-job.md) | The fixes of wrong answers show no cost to the main job | current |
 | [4900](4900-pool-the-runs-and-judge-with-controls.md) | Pool a series' runs, and judge them beside controls | current. It replaces the rule of [0](000-the-main-job.md) for *unharmed* |
 | [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | current |
-| [4902](4902-where-the-time-goes-on-250-machines.md) | Where the time goes, on 250 machines and on the slice | current |
+| [4902](4902-where-the-time-goes-on-250-machines.md) | Where the time goes, on 250 machines and on the slice | current. [4903](4903-the-relays-on-250-machines.md) has the same table after the relays were mended |
+| [4903](4903-the-relays-on-250-machines.md) | Do the relays relieve the members on 250 machines? | current |
