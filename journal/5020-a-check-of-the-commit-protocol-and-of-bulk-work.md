@@ -63,7 +63,7 @@ None eases a check of safety.
 | `TestTrapLateIngest` | As strict. It now waits for the fetch that its count needs. The ingest is still held until the tombstones are gone. |
 | `TestTheBackupAfterAnAcceptedLossIsFull`, `TestAChainOfFormatOneIsRestoredAndExtended` | As strict: they want the same periods from `verify`, which also reads the files. |
 | `TestNoNodeHasManyCallersInALargeCluster` | Its bounds rose from 18 and 31 to 31 and 57, because a round calls two relays. |
-| `TestAWriteIsRefusedBeforeItsEntriesFillTheNode`, `TestFinalErrorCrossesThePipe` | The first no longer has an empty table, and the second no longer asks that the error is permanent. `TestAFinalErrorIsPermanentAtTheSenderOfACopy` now asks that. No test watches the memory of the empty table's fill. |
+| `TestAWriteIsRefusedBeforeItsEntriesFillTheNode`, `TestFinalErrorCrossesThePipe` | The first no longer has an empty table, and the second no longer asks that the error is permanent. `TestAFinalErrorIsPermanentAtTheSenderOfACopy` now asks that. No test watches the memory of the empty table's fill: one run took 69 s on a busy machine, and 462 of the node's 512 MB. |
 
 ## A second check, of ef5aee65
 
