@@ -68,8 +68,12 @@ func askForAdvice(ctx context.Context, admin *pgx.Conn, out io.Writer) error {
 	if _, err := admin.Exec(ctx, "ANALYZE orders"); err != nil {
 		return err
 	}
+	const noGrace = "SET ledgerline.new_index_grace = 0" // or else the stale index, made seconds ago, would get a day to find readers
+	if _, err := admin.Exec(ctx, noGrace); err != nil {
+		return err
+	}
 	const advice = "SELECT statement, reason FROM ledgerline.advice"
-	fmt.Fprintf(out, "> %s\n", advice)
+	fmt.Fprintf(out, "> %s\n> %s\n", noGrace, advice)
 	var statement, reason string
 	advised := false
 	rows, _ := admin.Query(ctx, advice)
