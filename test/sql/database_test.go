@@ -40,6 +40,7 @@ func TestDatabases(t *testing.T) {
 	want(main, "SELECT * FROM ledgerline.check_index('second.public.by_n')", "1|0|0")
 	want(second, "SELECT index_name FROM ledgerline.jobs WHERE statement LIKE 'CREATE INDEX%'", "by_n")
 	main.Fails(pgerr.FeatureNotSupported, "CREATE VIEW across AS TABLE second.public.t")
+	main.Do("SET ledgerline.new_index_grace = 0")
 	main.Do(main.Text("SELECT statement FROM ledgerline.advice WHERE action = 'drop'"))
 	want(second, "SELECT indexname FROM pg_indexes", "t_pkey")
 
