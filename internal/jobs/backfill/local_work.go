@@ -26,7 +26,6 @@ import (
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/storage/spool"
-	"ledgerline/internal/storage/store"
 )
 
 // orphanTimeout is how long a node keeps a job that no dispatcher polls. It outlasts the election of a
@@ -63,7 +62,6 @@ type localWork struct {
 	// incarnation is random. It tells this localWork from an earlier one for the same job, which
 	// the node has forgotten and whose scans may have had other block boundaries.
 	incarnation uint64
-	ingests     func() *store.IngestSeries // of the job's SST sets
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -146,7 +144,6 @@ func (s *Service) join(poll context.Context, o *jobSpec) (*localWork, error) {
 		tasks:        make(map[taskID]*task),
 	}
 	local.ctx, local.cancel = context.WithCancelCause(s.ctx)
-	local.ingests = sync.OnceValue(local.newIngestSeries)
 	local.orphan = time.AfterFunc(orphanTimeout, func() { local.cancel(errNoJob) })
 	local.setControls(o.Controls)
 	s.jobs[o.ID] = local

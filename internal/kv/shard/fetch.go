@@ -207,7 +207,7 @@ func (g *ingester) ingestFetched(ctx context.Context, set sstSet, files *sstFile
 	if needed, err := g.needsLocked(set); err != nil || !needed {
 		return err
 	}
-	return g.ingestLocked(ctx, set, files, nil)
+	return g.ingestLocked(ctx, set, files)
 }
 
 // readSetState sets a reply's Held and Removed.

@@ -125,7 +125,7 @@ func (r loneReplica) backfill(t *testing.T) error {
 		check(file.Set(store.VersionKey(nil, r.id, newIndex, rowName(row), pinnedAt), nil))
 	}
 	check(file.Close())
-	return r.ingester.ingestLocked(t.Context(), p, &sstFiles{host: r.host, paths: []string{"set.sst"}}, nil)
+	return r.ingester.ingestLocked(t.Context(), p, &sstFiles{host: r.host, paths: []string{"set.sst"}})
 }
 
 // entriesAfter returns the index's live keys whose versions are later than a time.

@@ -32,7 +32,7 @@ func (c *cluster) ingest(node base.NodeID, snapshot base.Timestamp, names ...str
 		check(w.Set(store.VersionKey(nil, 0, entries, entry(name).Bytes, snapshot), []byte("backfilled")))
 	}
 	check(w.Close())
-	return c.db(node).host.Ingest(c.ctx, 0, entries, snapshot, []string{path}, nil)
+	return c.db(node).host.Ingest(c.ctx, 0, entries, snapshot, []string{path})
 }
 
 // stored counts the versions of an index that one replica of shard 0 holds.

@@ -22,7 +22,7 @@ func TestWaitingIngestsShareOneAndACancelledOneIsLeftOut(t *testing.T) {
 		file := must(s.NewTableWriter(path))
 		check(file.Set(VersionKey(nil, shard, index, []byte("k"), 1), nil))
 		check(file.Close())
-		return s.IngestGrouped(ctx, []string{path}, nil)
+		return s.IngestGrouped(ctx, []string{path})
 	}
 	results := make(chan error)
 	for shard := base.ShardID(1); shard < shards; shard++ {
