@@ -21,8 +21,8 @@ const (
 	// with the primary key: in a table of orders, all the oldest have the status 'delivered'.
 	minSampleSites, maxSampleSites = 64, 512
 	rowsPerSite                    = 8
-	// maxCounted bounds the keys that are counted one by one.
-	maxCounted = 20_000
+	// These bound the keys that are counted one by one, and the bytes of their rows.
+	maxCounted, maxCountedBytes = 20_000, 2 << 20
 	// A shard whose files hold largeShardBytes is not counted. Only so many of its rows are measured.
 	largeShardBytes, measuredRows = 32 << 20, 1024
 	// sampleStride is how many of those are counted between two yields.
@@ -119,7 +119,7 @@ func (w *worker) estimateRows(reader *store.Reader) (int64, error) {
 	}
 	var rows, rowBytes int64
 	cursor := reader.Scan(w.local.primary, nil, nil, store.Newest, false)
-	for n := 0; n < maxCounted && (tableBytes < largeShardBytes || rows < measuredRows); n++ {
+	for n := 0; n < maxCounted && (tableBytes < largeShardBytes && rowBytes < maxCountedBytes || rows < measuredRows); n++ {
 		if !cursor.Step() {
 			return rows, cursor.Err()
 		}
