@@ -102,6 +102,15 @@ func TestAWriteIsRefusedBeforeItsEntriesFillTheNode(t *testing.T) {
 	conn.Do("INSERT INTO covered SELECT n, n FROM generate_series(1, 1000) n")
 }
 
+func TestAFillWithMoreEntriesThanMemoryIsBounded(t *testing.T) {
+	conn := startSmall(t).Connect()
+	conn.Do("BEGIN; CREATE TABLE covered (id int PRIMARY KEY, body text); " + list("CREATE INDEX ON covered ((id + #)) INCLUDE (body)", "; ", 20) + "; COMMIT")
+	conn.Do("INSERT INTO covered SELECT n, repeat('x', 2000) FROM generate_series(1, 7000) n") // 290 MB
+	if got := conn.Text("SELECT sum(length(body)) FROM covered WHERE id + 7 > 6007"); got != "2000000" {
+		t.Errorf("the last thousand rows have %s bytes", got)
+	}
+}
+
 func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
 	t.Parallel()
 	const rows = 60
@@ -124,16 +133,11 @@ func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, lengths+"WHERE id >= 0 ORDER BY id LIMIT 1")
 }
 
-// startWide returns a node of 256 MB with 45 MB of wide rows on 8 shards. It fails the test if the node goes far past that.
-func startWide(t *testing.T) *testcluster.Node {
+// startSmall returns a node of 256 MB with 8 shards. It fails the test if the node goes far past that.
+func startSmall(t *testing.T) *testcluster.Node {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
-	conn := node.Connect()
-	conn.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
-	for id := range 30 {
-		conn.Do("INSERT INTO w VALUES ($1, $1, repeat('x', 1500000))", id)
-	}
 	t.Cleanup(func() {
 		peak := node.Memory("VmHWM") >> 20
 		t.Logf("a node of 256 MB took %d MB", peak)
@@ -141,6 +145,17 @@ func startWide(t *testing.T) *testcluster.Node {
 			t.Fail()
 		}
 	})
+	return node
+}
+
+// startWide returns a node of startSmall with 45 MB of wide rows.
+func startWide(t *testing.T) *testcluster.Node {
+	node := startSmall(t)
+	conn := node.Connect()
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
+	for id := range 30 {
+		conn.Do("INSERT INTO w VALUES ($1, $1, repeat('x', 1500000))", id)
+	}
 	return node
 }
 

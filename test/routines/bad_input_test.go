@@ -83,7 +83,7 @@ func TestOthersTellsBadInputFromWhatPostgresCanRead(t *testing.T) {
 		"CREATE TRIGGER g BEFORE UPDATE ON own FOR EACH ROW EXECUTE FUNCTION unique_key_recheck()",
 		"CREATE INDEX ON item (id oid_ops)", "CREATE INDEX ON item (bits bit_ops)", "CREATE TABLE moods (m _mood)",
 		"DECLARE x item.ctid%TYPE; BEGIN END", "CREATE FUNCTION f(item.ctid%TYPE) RETURNS int LANGUAGE sql RETURN 1", "SET timezone = 'right/UTC'",
-		"SET lc_time = 'C.utf8'", "GRANT USAGE ON SCHEMA information_schema TO PUBLIC",
+		"SET lc_time = 'C.utf8'", "GRANT USAGE ON SCHEMA information_schema TO PUBLIC", "COMMENT ON COLUMN own.ctid IS 'a'",
 	} {
 		conn.Fails(pgerr.FeatureNotSupported, "DO $$BEGIN "+statement+"; EXCEPTION WHEN OTHERS THEN NULL; END$$")
 	}
