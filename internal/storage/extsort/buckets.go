@@ -3,6 +3,7 @@ package extsort
 import (
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 // A buffer may be far larger than a core's cache. So a sample sort first distributes its items into
@@ -31,14 +32,14 @@ type bucket struct {
 
 func (b *bucket) chunk(i int) []item { return b.chunks[i][:min(chunkItems, b.count-i*chunkItems)] }
 
-// room returns the free end of a bucket's last chunk, which is never empty.
-func (s *Sorter) room(b *bucket) []item {
+// spareChunks has those that have been read. One sort fills them while another empties its own, and so
+// touches no new memory, whose page faults can cost more than the sorting.
+var spareChunks = sync.Pool{New: func() any { return new([chunkItems]item) }}
+
+// room returns the free end of the bucket's last chunk, which is never empty.
+func (b *bucket) room() []item {
 	if b.count == len(b.chunks)*chunkItems {
-		if len(s.spare) == 0 {
-			s.spare = append(s.spare, new([chunkItems]item))
-		}
-		last := len(s.spare) - 1
-		b.chunks, s.spare = append(b.chunks, s.spare[last]), s.spare[:last]
+		b.chunks = append(b.chunks, spareChunks.Get().(*[chunkItems]item))
 	}
 	return b.chunks[len(b.chunks)-1][b.count%chunkItems:]
 }
@@ -67,14 +68,15 @@ func (s *Sorter) nextSorted() []item {
 
 // sortBucket sorts a small bucket. Of a large one that is sorted, it returns the start and leaves the rest.
 func (s *Sorter) sortBucket(b bucket) []item {
-	items := s.items[:0]
+	items := slices.Grow(s.items[:0], min(b.count, maxBucketItems))
 	for ; b.count > 0 && len(items) < maxBucketItems; b.chunks, b.count = b.chunks[1:], b.count-chunkItems {
-		items, s.spare = append(items, b.chunk(0)...), append(s.spare, b.chunks[0])
+		items = append(items, b.chunk(0)...)
+		spareChunks.Put(b.chunks[0])
 	}
 	if b.count > 0 {
 		s.buckets = append(s.buckets, b)
 	}
-	s.items, s.scratch = items, slices.Grow(s.scratch[:0], len(items))[:len(items)]
+	s.items, s.scratch = items, slices.Grow(s.scratch[:0], cap(items))[:len(items)]
 	s.sortItems(items, s.scratch, b.depth)
 	if b.depth > 0 {
 		setWords(items, b.firstWord)
@@ -120,12 +122,12 @@ func (s *Sorter) distribute(b bucket) {
 			if f.count%chunkItems == 0 {
 				part := &parts[numbers[i]]
 				part.count = int(f.count)
-				f.chunk = (*[chunkItems]item)(s.room(part))
+				f.chunk = (*[chunkItems]item)(part.room())
 			}
 			f.chunk[f.count%chunkItems] = it
 			f.count++
 		}
-		s.spare = append(s.spare, b.chunks[c])
+		spareChunks.Put(b.chunks[c])
 	}
 	for number, part := range slices.Backward(parts) {
 		part.count = int(filling[number].count)

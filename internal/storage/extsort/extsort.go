@@ -52,8 +52,7 @@ type Sorter struct {
 	records  []byte   // of the buffer, in the order of arrival, but for the short ones
 	input    bucket   // an item for each record of the buffer, until that is sorted
 	buckets  []bucket // those items meanwhile, the smallest keys last
-	spare    []*[chunkItems]item
-	items    []item // of the bucket that was sorted last
+	items    []item   // of the bucket that was sorted last
 	scratch  []item
 	tail     [3 * spool.ShortRecordBytes]byte // the end of a block, with spare capacity
 	counters []uint32                         // of a radix sort
@@ -104,7 +103,7 @@ func (s *Sorter) Flush() error {
 	if s.input.count > 0 {
 		s.err = s.spill()
 	}
-	s.records, s.spare, s.items, s.scratch = nil, nil, nil, nil
+	s.records, s.items, s.scratch = nil, nil, nil
 	return s.err
 }
 
@@ -119,7 +118,7 @@ func (s *Sorter) Add(key, value []byte) error {
 		s.largest, s.records = max(s.largest, size), spool.AppendRecord(doubled(s.records, size), key, value)
 		it = recordItem(it.word, offset, len(s.records)-offset)
 	}
-	s.room(&s.input)[0] = it
+	s.input.room()[0] = it
 	s.input.count++
 	return nil
 }
@@ -135,13 +134,13 @@ func (s *Sorter) AddBlock(block []byte) (int, error) {
 		if len(block) < 2*spool.ShortRecordBytes {
 			block = append(s.tail[:0], block...)
 		}
-		count, block = cutShortRecords(s.room(&s.input), block)
+		count, block = cutShortRecords(s.input.room(), block)
 	}
 	// From the first long record on, all are kept as records.
 	base := len(s.records)
 	s.records = append(doubled(s.records, len(block)), block...)
 	for at := 0; at < len(block); {
-		room, count := s.room(&s.input), 0
+		room, count := s.input.room(), 0
 		for ; count < len(room) && at < len(block); count++ {
 			key, value, end := spool.LocateShortRecord(block, at)
 			if end == 0 {

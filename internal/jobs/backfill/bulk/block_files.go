@@ -77,7 +77,9 @@ func (w *blockWriter) close() {
 func ReadExtents(extents []Extent, take func(block []byte) error) (err error) {
 	var file *os.File
 	defer func() { file.Close() }()
-	var block []byte
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	block := buffer[:0]
 	for _, e := range extents {
 		if file == nil || file.Name() != e.Path {
 			file.Close()

@@ -14,6 +14,7 @@ func (s *servedSession) sendBlocks(c *command) error {
 	if len(c.Blocks)+len(c.Extents) == 0 {
 		return t.endSeries()
 	}
+	defer t.borrowBuffer()()
 	return eachBlock(c, func(block []byte) error {
 		if err := t.send(&chunk{Data: block}); err != nil {
 			return err
@@ -39,6 +40,7 @@ func (s *servedSession) addFromPeer(loan uint64) error {
 	}
 	t := lent.(*transfer)
 	t.socket.pacer = s.pacer
+	defer t.borrowBuffer()()
 	for receipt.Bytes < feedBytes {
 		var k chunk
 		if err := t.receiveWithin(maxBlockFrameBytes, &k); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
@@ -17,7 +18,12 @@ const (
 	frameHeaderBytes = 8 // the length and the checksum
 	// maxFrameBytes leaves room for a chunk of a file, or for an error.
 	maxFrameBytes = 8 * chunkBytes
+	// bufferBytes holds a chunk in its frame, or a usual block of entries.
+	bufferBytes = chunkBytes + 64
 )
+
+// buffers spares the many short transfers of a build from each touching new memory.
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
 var errCorruptFrame = errors.New("a frame failed its checksum")
 
@@ -26,6 +32,16 @@ var errCorruptFrame = errors.New("a frame failed its checksum")
 type pipe struct {
 	conn   io.ReadWriter
 	buffer []byte
+}
+
+// borrowBuffer gives the pipe a buffer that fits a chunk, until giveBack is called.
+func (p *pipe) borrowBuffer() (giveBack func()) {
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	p.buffer = buffer[:0]
+	return func() {
+		p.buffer = nil
+		buffers.Put(buffer)
+	}
 }
 
 // SendFrame sends one message as a pipe does.

@@ -73,9 +73,11 @@ func (s *servedSession) sendFile(path string) error {
 		return err
 	}
 	defer file.Close()
-	t, buffer := s.connect(true), make([]byte, chunkBytes)
+	t, buffer := s.connect(true), buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	defer t.borrowBuffer()()
 	for {
-		n, err := file.Read(buffer)
+		n, err := file.Read(buffer[:chunkBytes])
 		if err == io.EOF {
 			return t.endSeries()
 		} else if err != nil {
@@ -97,7 +99,6 @@ func (s *servedSession) sendFile(path string) error {
 
 func (s *servedSession) awaitAnswer() error {
 	t := s.connect(true)
-	t.buffer = nil // the answer may take long
 	t.unacknowledged++
 	return t.awaitAcknowledgements(0)
 }
@@ -109,6 +110,7 @@ func (s *servedSession) receiveFile(path string) error {
 	}
 	defer file.Close()
 	t := s.connect(false)
+	giveBack := t.borrowBuffer()
 	err = t.receiveSeries(func(data []byte) error {
 		if fault.On("backfill.disk-full") {
 			return syscall.ENOSPC
@@ -123,7 +125,7 @@ func (s *servedSession) receiveFile(path string) error {
 		s.progress.Received += int64(len(data))
 		return s.yield()
 	})
-	t.buffer = nil
+	giveBack()
 	if err != nil {
 		return err
 	}
