@@ -199,6 +199,7 @@
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
 //     backfill.
+//   - backfill.follow: The dispatcher begins to poll one of a phase's last nodes directly.
 //   - backfill.feed, backfill.feed-failed: A node is about to feed entries to a sort on another; that one falls back to pages.
 //   - backfill.copy, shard.await-sst-set: A replica is about to receive an SST set; its log waits for that copy.
 //   - backfill.duplicates-scan: It reads the whole index.

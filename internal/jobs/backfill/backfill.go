@@ -27,7 +27,7 @@
 //     the phase mostly collects results.
 //
 // A task that still waits for its turn goes to a replica that has run out of work (steal.go). One
-// that fails, is slow (stragglers.go) or is on a disk that hangs goes to another replica too. A task is run by a worker, or
+// that fails, is slow (stragglers.go, tail.go) or is on a disk that hangs goes to another replica too. A task is run by a worker, or
 // by several if it is large (worker_pool.go). A worker only directs the work:
 // whatever costs CPU for each row, and the copying of the files, is done by package bulk, in a process of its own. Both keep to
 // the shares of package pace.

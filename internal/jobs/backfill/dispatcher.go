@@ -155,14 +155,17 @@ func (d *dispatcher) connect(nodes ...base.NodeID) {
 		for _, node := range group {
 			d.pollers[node] = l
 		}
-		d.polling.Go(func() {
-			for d.ctx.Err() == nil {
-				if err := contain.Do(func() { d.poll(l) }); err != nil {
-					d.failPhase(err)
-					async.Sleep(d.ctx, contain.RetryDelay)
-				}
-			}
-		})
+		d.polling.Go(func() { d.pollWhile(l, func() bool { return true }) })
+	}
+}
+
+// pollWhile sends one poll after another, until the dispatcher stops or they are no longer wanted.
+func (d *dispatcher) pollWhile(l *groupPoller, wanted func() bool) {
+	for d.ctx.Err() == nil && wanted() {
+		if err := contain.Do(func() { d.poll(l) }); err != nil {
+			d.failPhase(err)
+			async.Sleep(d.ctx, contain.RetryDelay)
+		}
 	}
 }
 
@@ -186,7 +189,7 @@ func (d *dispatcher) poll(l *groupPoller) {
 	d.fillPoll(l, &request, interrupt)
 	for _, answer := range pollMethod.Call(ctx, d.service.config.Transport, l.group, &request) {
 		if answer.Err == nil || ctx.Err() == nil {
-			d.handleReply(answer, request.Tasks)
+			d.handleReply(l, answer, request.Tasks)
 		}
 	}
 	if len(request.Tasks) == 0 {
@@ -198,7 +201,7 @@ func (d *dispatcher) fillPoll(l *groupPoller, request *pollRequest, interrupt co
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	l.interrupt, request.Unreachable = interrupt, slices.Collect(maps.Keys(d.unreachable))
-	request.Superseded = l.superseded
+	request.Superseded = d.pollers[l.group[0]].superseded // the group's, also for a node that is followed
 	if d.phase != nil {
 		d.phase.fill(request, l.group)
 	}
@@ -215,9 +218,12 @@ func (d *dispatcher) failPhase(err error) {
 }
 
 // handleReply records one node's answer to a poll that listed the given tasks.
-func (d *dispatcher) handleReply(answer relay.Answer[pollReply], asked []assignment) {
+func (d *dispatcher) handleReply(l *groupPoller, answer relay.Answer[pollReply], asked []assignment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if len(l.group) > 1 && d.phase != nil && d.phase.followed[answer.Node] != nil {
+		return // the node's own poller has later news
+	}
 	if answer.Err != nil {
 		d.unreachable[answer.Node] = true
 		for _, a := range asked {

@@ -15,6 +15,9 @@ import (
 // retryPause separates tries once every replica of a shard has failed.
 const retryPause = 200 * time.Millisecond
 
+// assignInterval is how often the dispatcher looks for slow tasks.
+const assignInterval = 50 * time.Millisecond
+
 // deliveryGrace is how long a load may deliver its files before it can count as slow. The time goes
 // mostly to the receivers and their pace, and a second try would only send them the files again.
 const deliveryGrace = 15 * time.Second
@@ -47,6 +50,9 @@ type phase struct {
 	failure      error                         // the first permanent error
 	changed      chan struct{}                 // a task has failed, a node has a queue, or the last task is done
 	tries, moved int                           // for the profile; see steal
+	began        time.Time
+	tail         tail
+	followed     map[base.NodeID]*groupPoller // see follow
 }
 
 // A pendingTask is the dispatcher's record of a shard's task. The task goes to one replica after
@@ -57,6 +63,7 @@ type pendingTask struct {
 	position        int        // in phase.results
 	earlier         nodeResult // of the shard's task in the phase before, if there was one
 	running         []assignment
+	tryBegan        time.Time // the latest
 	state           tryState
 	moves           int       // see steal
 	deliveringSince time.Time // zero unless its latest try is delivering
@@ -72,7 +79,7 @@ type pendingTask struct {
 // it waits.
 func (d *dispatcher) runPhase(ctx context.Context, kind taskKind, earlier []nodeResult) ([]nodeResult, error) {
 	p := &phase{kind: kind, results: make([]nodeResult, len(d.shards)), pending: make(map[base.ShardID]*pendingTask), changed: make(chan struct{}, 1)}
-	p.extra = make(map[base.NodeID]int)
+	p.extra, p.followed = make(map[base.NodeID]int), make(map[base.NodeID]*groupPoller)
 	if kind.gathers() {
 		p.scanners = scannersOf(d.shards, earlier)
 	}
@@ -82,11 +89,11 @@ func (d *dispatcher) runPhase(ctx context.Context, kind taskKind, earlier []node
 			p.pending[shard].earlier = earlier[i]
 		}
 	}
-	began := time.Now()
+	p.began = time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.connect(hosts(d.service.config.Placement, d.shards)...)
-	d.stragglers.begin(began, len(d.shards), d.nodeCounters)
+	d.stragglers.begin(p.began, len(d.shards), d.nodeCounters)
 	d.phase = p
 	defer func() { d.phase = nil }()
 	for len(p.pending) > 0 {
@@ -99,7 +106,7 @@ func (d *dispatcher) runPhase(ctx context.Context, kind taskKind, earlier []node
 		d.mu.Unlock()
 		select {
 		case <-p.changed:
-		case <-time.After(retryPause):
+		case <-time.After(assignInterval):
 		case <-ctx.Done():
 		}
 		d.mu.Lock()
@@ -107,7 +114,7 @@ func (d *dispatcher) runPhase(ctx context.Context, kind taskKind, earlier []node
 	if i := slices.IndexFunc(p.results, func(r nodeResult) bool { return r.result == nil }); i >= 0 {
 		invariant.Violated("the %s phase has ended without a result for shard %d", kind, d.shards[i])
 	}
-	d.timings = append(d.timings, describePhase(p, time.Since(began), d.shards))
+	d.timings = append(d.timings, describePhase(p, time.Since(p.began), d.shards))
 	return p.results, nil
 }
 
@@ -135,9 +142,21 @@ func totalOf(results []nodeResult) (total result) {
 func (d *dispatcher) assign(now time.Time) {
 	if d.controls().Paused {
 		d.stragglers.restartClock(now)
+		for _, pending := range d.phase.pending {
+			pending.tryBegan = now
+		}
 	}
+	d.followTail(now)
+	// All are judged before any is chosen, so that no task goes from one straggler to another.
+	var needy []base.ShardID
 	for shard, pending := range d.phase.pending {
-		if node, ok := d.choose(now, shard, pending); ok {
+		if d.needsTry(now, pending) {
+			needy = append(needy, shard)
+		}
+	}
+	for _, shard := range needy {
+		pending := d.phase.pending[shard]
+		if node, ok := d.choose(shard, pending); ok {
 			d.startTry(shard, pending, node)
 		}
 	}
@@ -150,9 +169,9 @@ func (d *dispatcher) startTry(shard base.ShardID, pending *pendingTask, node bas
 	d.lastTry++
 	d.phase.tries++
 	pending.running = append(pending.running, assignment{Node: node, Shard: shard, Try: d.lastTry, HasSSTSet: pending.earlier.HasSSTSet})
-	pending.state, pending.deliveringSince = unheard, time.Time{}
+	pending.tryBegan, pending.state, pending.deliveringSince = time.Now(), unheard, time.Time{}
 	d.connect(node) // it may have got its replica just now
-	d.pollers[node].interrupt()
+	d.pollerFor(node).interrupt()
 }
 
 // supersede has a try cancelled by the next poll of its node.
@@ -161,23 +180,26 @@ func (d *dispatcher) supersede(a assignment) {
 	poller.superseded = append(poller.superseded, a.Try)
 }
 
-// choose returns the node that should start a pending task now, if any should. It prefers the
-// nodes that have failed the task least often, and then those that are neither stragglers nor
-// unreachable. A tie goes to the best candidate, or else to the node that has taken over the
-// fewest tasks from others.
-func (d *dispatcher) choose(now time.Time, shard base.ShardID, pending *pendingTask) (best base.NodeID, ok bool) {
-	if now.Before(pending.notBefore) {
-		return 0, false
+// needsTry reports whether a task is due to start, or runs only on stragglers.
+func (d *dispatcher) needsTry(now time.Time, pending *pendingTask) bool {
+	if now.Before(pending.notBefore) || len(pending.running) > 0 && now.Sub(pending.deliveringSince) < deliveryGrace {
+		return false
 	}
-	if len(pending.running) > 0 && now.Sub(pending.deliveringSince) < deliveryGrace {
-		return 0, false
-	}
+	overdue := d.phase.tail.isOverdue(now, pending.tryBegan)
 	for _, a := range pending.running {
-		if !d.stragglers.isStraggler(now, a.Node, d.nodeCounters) {
-			return 0, false
+		if !d.stragglers.isStraggler(now, a.Node, overdue, d.nodeCounters) {
+			return false
 		}
 		pending.problem = fmt.Sprintf("node %d is slow", a.Node)
 	}
+	return true
+}
+
+// choose returns the node that should start another try of a task, if any can. It prefers the
+// nodes that have failed the task least often, and then those that are neither stragglers nor
+// unreachable. A tie goes to the best candidate, or else to the node that has taken over the
+// fewest tasks from others.
+func (d *dispatcher) choose(shard base.ShardID, pending *pendingTask) (best base.NodeID, ok bool) {
 	penalty := func(node base.NodeID) int {
 		if d.stragglers.known[node] || d.unreachable[node] {
 			return 2*pending.failures[node] + 1
@@ -221,6 +243,8 @@ func (d *dispatcher) recordTry(shard base.ShardID, try uint64, out nodeResult, e
 			d.supersede(loser)
 		}
 		d.stragglers.finished(time.Now(), out.node)
+		// The news may be a whole poll old, so the node's own measure is better.
+		p.tail.finished(out.node, min(time.Since(p.began), pending.tryBegan.Sub(p.began)+out.Times.Took))
 		delete(p.pending, shard)
 		if len(p.pending) > 0 {
 			return
@@ -247,16 +271,21 @@ func (p *phase) wake() {
 	}
 }
 
-// fill adds to a poll the tries that the nodes of a group should be running.
-func (p *phase) fill(request *pollRequest, group relay.Group) {
+// triesOf returns the tries that the nodes of a group should be running.
+func (p *phase) triesOf(group relay.Group) (tries []assignment) {
 	for _, pending := range p.pending {
 		for _, a := range pending.running {
 			if slices.Contains(group, a.Node) {
-				request.Tasks = append(request.Tasks, a)
+				tries = append(tries, a)
 			}
 		}
 	}
-	if len(request.Tasks) > 0 {
+	return tries
+}
+
+// fill adds a group's tries to a poll.
+func (p *phase) fill(request *pollRequest, group relay.Group) {
+	if request.Tasks = p.triesOf(group); len(request.Tasks) > 0 {
 		request.Kind, request.Scanners = p.kind, p.scanners
 	}
 }

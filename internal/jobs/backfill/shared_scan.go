@@ -46,8 +46,14 @@ func canShareScan(index *catalog.Index) bool {
 // scanTable runs a build's scan phase, together with those of other builds if it can.
 func (d *dispatcher) scanTable(ctx context.Context, b *Build) ([]nodeResult, error) {
 	s := d.service
+	earlierScans := func() []nodeResult {
+		if b.Fresh {
+			return nil
+		}
+		return d.findScans(ctx)
+	}
 	if !canShareScan(b.Index) {
-		return d.runPhase(ctx, scanTask, d.findScans(ctx))
+		return d.runPhase(ctx, scanTask, earlierScans())
 	}
 	table := b.Table.Primary().ID
 	shared := s.joinScan(table, d)
@@ -61,7 +67,7 @@ func (d *dispatcher) scanTable(ctx context.Context, b *Build) ([]nodeResult, err
 		}
 	}
 	d.leading.Store(shared)
-	results, err := d.runPhase(ctx, scanTask, d.findScans(ctx))
+	results, err := d.runPhase(ctx, scanTask, earlierScans())
 	d.leading.Store(nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -46,7 +46,7 @@ func (d *dispatcher) steal() {
 		}
 		to := slices.MinFunc(thieves, func(a, b base.NodeID) int { return cmp.Compare(left[a], left[b]) })
 		d.supersede(pending.running[0])
-		d.pollers[from].interrupt()
+		d.pollerFor(from).interrupt()
 		pending.running, pending.moves = nil, pending.moves+1
 		d.startTry(shard, pending, to)
 		left[from], left[to] = left[from]-1, left[to]+1

@@ -15,7 +15,8 @@ const stragglerGrace = 2 * time.Second
 // task on another node saves time, while doing so for a large shard only wastes work. The detector
 // reads no clock, and its dispatcher's mutex guards it.
 //
-// It judges nobody until half of a phase's tasks are done. Then a node is a straggler if waiting
+// It judges nobody until stragglerGrace after half of a phase's tasks are done, or until a try is
+// overdue in the phase's tail (tail.go). Then a node is a straggler if waiting
 // for it would take at least as long as redoing a task elsewhere:
 //
 //	(usual - done) / (done / elapsed) >= redoSeconds
@@ -34,6 +35,8 @@ type stragglerDetector struct {
 	toHalf    int // tasks to go until then
 	before    map[base.NodeID]counters
 	finishers map[base.NodeID]bool
+	usual     int64 // as of usualAt
+	usualAt   time.Time
 }
 
 func (l *stragglerDetector) begin(now time.Time, tasks int, nodeCounters map[base.NodeID]counters) {
@@ -56,20 +59,23 @@ func (l *stragglerDetector) finished(now time.Time, node base.NodeID) {
 func (l *stragglerDetector) restartClock(now time.Time) { l.began = now }
 
 // isStraggler reports whether a node that still has a task is a straggler, and remembers it if so.
-func (l *stragglerDetector) isStraggler(now time.Time, node base.NodeID, nodeCounters map[base.NodeID]counters) bool {
+func (l *stragglerDetector) isStraggler(now time.Time, node base.NodeID, overdue bool, nodeCounters map[base.NodeID]counters) bool {
 	elapsed := now.Sub(l.began)
-	if l.toHalf > 0 || elapsed <= l.firstHalf+stragglerGrace {
+	if l.toHalf > 0 || !overdue && elapsed <= l.firstHalf+stragglerGrace {
 		return false
 	}
 	work := func(n base.NodeID) int64 {
 		return nodeCounters[n].Scanned + nodeCounters[n].Handled - l.before[n].Scanned - l.before[n].Handled
 	}
-	var peers []int64
-	for peer := range l.finishers {
-		peers = append(peers, work(peer))
+	if !l.usualAt.Equal(now) {
+		var peers []int64
+		for peer := range l.finishers {
+			peers = append(peers, work(peer))
+		}
+		slices.Sort(peers)
+		l.usual, l.usualAt = peers[len(peers)/2], now
 	}
-	slices.Sort(peers)
-	done, usual := float64(work(node)), float64(peers[len(peers)/2])
+	done, usual := float64(work(node)), float64(l.usual)
 	redoSeconds := l.firstHalf.Seconds() / max(1, float64(l.tasks)/float64(max(1, len(nodeCounters))))
 	if elapsed.Seconds()*(usual-done) < redoSeconds*done {
 		return false

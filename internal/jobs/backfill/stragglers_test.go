@@ -41,7 +41,7 @@ func TestOnlyASlowNodeIsAStraggler(t *testing.T) {
 		if c.paused {
 			l.restartClock(now.Add(-time.Second))
 		}
-		if got := l.isStraggler(now, 3, nodeCounters); got != c.straggler || l.known[3] != c.straggler {
+		if got := l.isStraggler(now, 3, false, nodeCounters); got != c.straggler || l.known[3] != c.straggler {
 			t.Errorf("%s: straggler = %v", c.name, got)
 		}
 	}

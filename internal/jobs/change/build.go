@@ -34,6 +34,7 @@ func (r *run) chooseSnapshot(ctx context.Context, j job) (err error) {
 	if err != nil {
 		return r.failIfDiskFull(ctx, err)
 	}
+	r.freshSnapshot = j.Snapshot
 	return r.save(ctx, j)
 }
 
@@ -83,8 +84,10 @@ func (r *run) backfill(ctx context.Context, j job) error {
 			r.readAhead(reading, catchup.Pass{Table: t, Index: ix.ID, Snapshot: j.Snapshot, After: j.Snapshot})
 		})
 	}
+	fresh := r.freshSnapshot == j.Snapshot
+	r.freshSnapshot = 0
 	built, err := r.Backfill.Build(ctx, backfill.Build{
-		Table: t, Index: ix, Snapshot: j.Snapshot, Rows: j.Rows,
+		Table: t, Index: ix, Snapshot: j.Snapshot, Rows: j.Rows, Fresh: fresh,
 		Together: func() int { return r.buildsOn(j.Table) },
 		Controls: func() backfill.Controls {
 			j := r.current()
