@@ -36,7 +36,6 @@ func TestTheTailOfAPhaseBypassesTheRelays(t *testing.T) {
 		}
 	}
 	c.awaitJob(conn, job, "done")
-	t.Log(conn.Text("SELECT profile FROM ledgerline.jobs WHERE id = $1", job))
 	if more := slow.Point("backfill.load").Hits() - loads; more > 0 {
 		t.Errorf("the slow node was given %d loads", more)
 	}
