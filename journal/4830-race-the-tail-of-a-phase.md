@@ -35,6 +35,8 @@ Fewer than five nodes have no tail, nor have nodes that are all slow. At most a 
 | All at a tenth of the speed | 10.0 (0) | 10.0 (0) |
 | Three nodes that need 0.33 s, one at a sixth of the speed | 2.0 (0) | 2.0 (0) |
 
+With two slow neighbours it took 3.0 to 3.7 s, by the order in which their tasks were handed on: a replica that was one task's only choice had already been given others. Tasks with fewer choices now go first, and it takes 3.0.
+
 On eight real nodes behind relays, with one node's scan held, the phase took 0.57 s in both runs. The old rule needs over 2 s by construction.
 For the 250 machines we **estimate** a scan of 1.3 s and a load of at most 2.8, which is 3 s less. A slow machine that leads a shard must still ingest its files.
 

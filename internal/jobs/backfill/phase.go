@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -154,6 +155,16 @@ func (d *dispatcher) assign(now time.Time) {
 			needy = append(needy, shard)
 		}
 	}
+	// A task with a choice of replicas goes last, and so leaves alone those that another task must have.
+	options := func(shard base.ShardID) (sound int) {
+		for _, node := range d.service.config.Placement.Replicas(shard) {
+			if !d.stragglers.known[node] && !d.unreachable[node] {
+				sound++
+			}
+		}
+		return sound
+	}
+	slices.SortFunc(needy, func(a, b base.ShardID) int { return cmp.Or(options(a)-options(b), cmp.Compare(a, b)) })
 	for _, shard := range needy {
 		pending := d.phase.pending[shard]
 		if node, ok := d.choose(shard, pending); ok {
