@@ -296,7 +296,8 @@ func (p *phase) triesOf(group relay.Group) (tries []assignment) {
 
 // fill adds a group's tries to a poll.
 func (p *phase) fill(request *pollRequest, group relay.Group) {
-	if request.Tasks = p.triesOf(group); len(request.Tasks) > 0 {
+	request.Tasks = p.triesOf(group)
+	if len(request.Tasks) > 0 {
 		request.Kind, request.Scanners = p.kind, p.scanners
 	}
 }
