@@ -46,6 +46,12 @@ func (s *Strings) AppendTo(dst [][]byte, first, end int) [][]byte {
 	return dst[:len(dst)+len(ends)]
 }
 
+// Add appends a copy of a string.
+func (s *Strings) Add(item []byte) {
+	s.Data = Append(s.Data, item)
+	s.End()
+}
+
 // End closes the string that has been appended to Data.
 func (s *Strings) End() { s.Offsets = append(s.Offsets, uint32(len(s.Data))) }
 

@@ -5,13 +5,21 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
 	"ledgerline/internal/base/packed"
 )
 
-// columnHeaderBytes is a column's type and where it begins.
-const columnHeaderBytes = 1 + 4
+const (
+	// columnHeaderBytes is a column's type and where it begins.
+	columnHeaderBytes = 1 + 4
+	// leastAligned is the smallest allocation that the runtime aligns.
+	leastAligned = 16
+)
+
+// setTrailers is a column of trailers for any number of rows, which all store a value and have no sequence number.
+var setTrailers = binary.LittleEndian.AppendUint64([]byte{constantUints}, uint64(sstable.InternalKeyKindSet))
 
 func columnHeader(block []byte, column int) []byte {
 	return block[int(colblk.HeaderSize(columns, longestKeyBytes))-(columns-column)*columnHeaderBytes:]
@@ -81,7 +89,7 @@ func appendBitmap(dst []byte, bitmap *colblk.BitmapBuilder, rows int) []byte {
 
 // decodeBitmap copies a column into *buffer first, since Pebble wants it aligned and a block may lie anywhere.
 func decodeBitmap(buffer *[]byte, block []byte, column, rows int) colblk.Bitmap {
-	const alignment, leastAligned = 8, 16 // the runtime aligns no smaller allocation
+	const alignment = 8
 	start := columnStart(block, column)
 	*buffer = append(slices.Grow((*buffer)[:0], leastAligned), block[start-start%alignment:columnStart(block, column+1)]...)
 	bitmap, _ := colblk.DecodeBitmap(*buffer, start%alignment, rows)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/crlib/crbytes"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
 	"ledgerline/internal/base/packed"
@@ -95,12 +94,10 @@ func (b *dataBlock) encode() []byte {
 	}
 	var none, all colblk.BitmapBuilder
 	all.Invert(rows)
-	set := sstable.InternalKey{}
-	set.SetKind(sstable.InternalKeyKindSet)
 
 	dst = appendStrings(append(begin(prefixColumn, colblk.DataTypePrefixBytes), bundleShift), b.bundled())
 	dst = appendStrings(begin(suffixColumn, colblk.DataTypeBytes), b.repeatedSuffix())
-	dst = binary.LittleEndian.AppendUint64(append(begin(trailerColumn, colblk.DataTypeUint), constantUints), uint64(set.Trailer))
+	dst = append(begin(trailerColumn, colblk.DataTypeUint), setTrailers...)
 	dst = appendBitmap(begin(newPrefixColumn, colblk.DataTypeBool), &all, rows)
 	dst = appendStrings(begin(valueColumn, colblk.DataTypeBytes), &b.values)
 	dst = appendBitmap(begin(externalColumn, colblk.DataTypeBool), &none, rows)

@@ -38,22 +38,11 @@ func Open(fs vfs.FS, path string, options sstable.ReaderOptions) (*File, error) 
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return newFile(source, nil, options)
-}
-
-// InMemory is Open for the contents of a file.
-func InMemory(data []byte, options sstable.ReaderOptions) (*File, error) {
-	source := new(objstorage.MemObj)
-	_ = source.Write(data) // it cannot fail
-	return newFile(source, source.Data(), options)
-}
-
-func newFile(source objstorage.Readable, window []byte, options sstable.ReaderOptions) (*File, error) {
 	reader, err := sstable.NewReader(context.Background(), source, options)
 	if err != nil {
 		return nil, errors.Join(err, source.Close())
 	}
-	return &File{Reader: reader, source: source, window: window}, nil
+	return &File{Reader: reader, source: source}, nil
 }
 
 // Close closes the file.

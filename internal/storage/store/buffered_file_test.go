@@ -78,7 +78,8 @@ func TestTablesAreWrittenInAlignedPiecesAndSyncedWhole(t *testing.T) {
 	for more := iter.First(); more; more = iter.Next() {
 		found++
 	}
-	if check(iter.Close()); found != 2*rows {
+	check(iter.Close())
+	if found != 2*rows {
 		t.Errorf("%d of %d rows have survived a crash", found, 2*rows)
 	}
 }

@@ -6,10 +6,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/storage/spool"
 	"ledgerline/internal/storage/sst"
 )
 
@@ -93,14 +92,12 @@ func (s *Store) hasObsoleteKeyProperty(t pebble.SSTableInfo) bool {
 
 func (v *memtableView) close() error { return v.iter.Close() }
 
-// copyInto gives a segment the versions that are visible in its period, as an SST in memory. If
-// there are too many, it makes the segment end earlier.
-func (v *memtableView) copyInto(segment *Segment, yield func()) (err error) {
-	var file objstorage.MemObj
-	var writer *sstable.Writer
-	var size int
+// copyInto gives a segment the versions that are visible in its period, as plain records: this runs in
+// the node, and so does the least that it can. If there are too many, it makes the segment end earlier.
+func (v *memtableView) copyInto(segment *Segment, yield func()) error {
+	var records []byte
 	var last []byte // the version that was copied last
-	for passed, more := 1, v.iter.First(); err == nil && (more || len(v.tombstones) > 0); passed++ {
+	for passed, more := 1, v.iter.First(); more || len(v.tombstones) > 0; passed++ {
 		if passed%copyStride == 0 {
 			yield()
 		}
@@ -112,31 +109,21 @@ func (v *memtableView) copyInto(segment *Segment, yield func()) (err error) {
 			key, v.tombstones = v.tombstones[0], v.tombstones[1:]
 		}
 		sameKey := last != nil && bytes.Equal(bareOf(key), bareOf(last))
-		if !sameKey && size >= maxUnflushedBytes {
+		if !sameKey && len(records) >= maxUnflushedBytes {
 			segment.To = slices.Clone(bareOf(key))
 			break
 		}
 		hidden := sameKey && (timeOf(last) <= segment.Period.First || bytes.Equal(key, last))
 		if !hidden && timeOf(key) <= segment.Period.Last {
-			if writer == nil {
-				writer = sstable.NewWriter(&file, memtableCopyOptions())
+			if cap(records)-len(records) < len(key)+len(value)+spool.ShortRecordBytes {
+				records = slices.Grow(records, 2*len(records)) // append would make five times the garbage
 			}
-			err = writer.Set(key, value)
-			last, size = append(last[:0], key...), size+len(key)+len(value)
+			records, last = spool.AppendRecord(records, key, value), append(last[:0], key...)
 		}
 		if fromMemtable {
 			more = v.iter.Next()
 		}
 	}
-	if writer != nil {
-		err = errors.Join(err, writer.Close())
-		segment.Unflushed = file.Data()
-	}
-	return errors.Join(err, v.iter.Error())
-}
-
-func memtableCopyOptions() sstable.WriterOptions {
-	options := writerOptions()
-	options.Compression, options.FilterPolicy = sstable.NoCompression, nil
-	return options
+	segment.Unflushed = records
+	return v.iter.Error()
 }

@@ -55,13 +55,7 @@ func (r *segmentReader) open(files vfs.FS) error {
 		}
 	}
 	if len(r.Unflushed) > 0 {
-		file, err := sst.InMemory(r.Unflushed, options)
-		if err != nil {
-			return err
-		}
-		if err := r.add(file, segmentTable{SeqNum: maxSeqNum}); err != nil {
-			return err
-		}
+		r.files = append(r.files, openUnflushed(r.Unflushed))
 	}
 	slices.SortFunc(r.deletions, func(a, b sstable.Span) int { return comparer.Compare(a.Start, b.Start) })
 	return nil
@@ -97,7 +91,7 @@ func (r *segmentReader) merge() error {
 			if err := r.endBlock(); err != nil {
 				return err
 			}
-			if !f.NextBlock() {
+			if !f.nextBlock() {
 				if err := f.Err(); err != nil {
 					return err
 				}

@@ -9,17 +9,45 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/virtual"
 
+	"ledgerline/internal/storage/spool"
 	"ledgerline/internal/storage/sst"
 )
 
-// A scannedFile is a segmentReader's position in one of Pebble's tables.
+// A scannedFile is a segmentReader's position in one of Pebble's tables, or in the copy of the memtable.
 type scannedFile struct {
 	sst.Scanner
 	empty  bool          // nothing of it lies in the segment
 	seqNum pebble.SeqNum // of all its entries, or 0 if each has its own
 
-	reader *sst.File
+	reader *sst.File // nil for the copy
 	env    sstable.ReadEnv
+
+	unflushed []byte // what is left of the copy
+}
+
+// openUnflushed moves to the first entry of a Segment's Unflushed.
+func openUnflushed(records []byte) *scannedFile {
+	f := &scannedFile{seqNum: maxSeqNum, unflushed: records}
+	f.empty = !f.nextBlock()
+	return f
+}
+
+// nextBlock is the Scanner's NextBlock. It cuts the copy of the memtable into blocks of the usual size.
+func (f *scannedFile) nextBlock() bool {
+	if f.reader != nil {
+		return f.NextBlock()
+	}
+	f.Keys.Reset()
+	f.Suffixes.Reset()
+	f.Values.Reset()
+	for end := max(0, len(f.unflushed)-blockBytes); len(f.unflushed) > end; {
+		var stored, value []byte
+		stored, value, f.unflushed = spool.CutRecord(f.unflushed)
+		f.Keys.Add(keyOf(stored))
+		f.Suffixes.Add(stored[split(stored):])
+		f.Values.Add(value)
+	}
+	return f.Adopt()
 }
 
 // open moves to the table's first entry in [from, to). Even if it fails, f must be closed, which
