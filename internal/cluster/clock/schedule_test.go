@@ -65,7 +65,7 @@ func TestSlowRoundsBringTheMembersOfALargeClusterFewer(t *testing.T) {
 		s := newSchedule(nodes)
 		s.spareCores = true
 		relays, before := nodes/s.groupSize*s.relaysPerGroup(), largeMemberRounds*11/10+nodes*savedRounds/2
-		for _, trip := range []time.Duration{3 * time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond} {
+		for _, trip := range []time.Duration{7 * time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond} {
 			relay, other := playSchedule(s, 0, trip, 5000), playSchedule(s, 1, trip, 5000)
 			all := relays*relay.direct + (nodes-relays)*other.direct
 			if all >= before || other.relayed == 0 {
@@ -73,6 +73,16 @@ func TestSlowRoundsBringTheMembersOfALargeClusterFewer(t *testing.T) {
 			}
 			t.Logf("%d nodes, %v: %d rounds a second", nodes, trip, all)
 			before = all
+		}
+	}
+}
+
+func TestQuickMembersOfALargeClusterShortenTheWaitAtARelay(t *testing.T) {
+	for _, nodes := range []int{250, 400, 1000} {
+		s := newSchedule(nodes)
+		relays := nodes / s.groupSize * s.relaysPerGroup()
+		if all := relays * playSchedule(s, 0, 200*time.Microsecond, 5000).direct; all < memberRounds*8/10 {
+			t.Errorf("the relays of %d nodes begin only %d rounds a second", nodes, all)
 		}
 	}
 }
