@@ -420,6 +420,7 @@ This page is generated. [README.md](README.md) says how.
 | [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
 | [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
 | [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current |
+| [4910](4910-a-read-waited-for-its-round.md) | Shorten the wait for a round in a large cluster | current. It adds to [4704](4704-let-slow-rounds-mean-fewer.md) |
 
 ### Bugs that independent checks found
 
