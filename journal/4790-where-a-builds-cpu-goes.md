@@ -1,6 +1,6 @@
 # Write tables in aligned pieces, report by work done, and touch less memory
 
-Status: current. It follows [2140](2140-a-sample-sort-and-short-loops.md) and [4782](4782-entries-wait-in-the-page-cache.md).
+Status: current. It follows [2140](2140-a-sample-sort-and-short-loops.md) and [4782](4782-workers-shuffle-through-files-and-feeds.md).
 Subject: Backfill: scanning, sorting and SST ingestion.
 
 ## The problem
