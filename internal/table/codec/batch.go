@@ -25,7 +25,8 @@ type Batch struct {
 
 	index             *Index
 	fields            []batchField
-	tested, computed  datum.Layout // the columns that the predicate needs, and that the rest needs as datums
+	filter            *filter      // nil unless the index is partial
+	computed          datum.Layout // the columns that are needed as datums
 	row               []datum.Datum
 	primaryKeys, rows [][]byte // that the predicate accepts
 }
@@ -41,7 +42,7 @@ func (x *Index) NewBatch() *Batch {
 	if x.ForTarget || x.Inverted() || x.checkMachine() != nil {
 		return nil
 	}
-	b := &Batch{index: x, row: make([]datum.Datum, len(x.table.Columns)), tested: x.table.LayoutOf(x.Predicate.Columns())}
+	b := &Batch{index: x, row: make([]datum.Datum, len(x.table.Columns)), filter: x.newFilter()}
 	computed := slices.Clone(x.stored)
 	for _, key := range x.Keys {
 		field := batchField{Key: key}
@@ -134,13 +135,9 @@ func (b *Batch) Value(i int) []byte {
 // evaluate reports whether a row is in the index. If so it adds the entry's value, and its fields that are expressions.
 func (b *Batch) evaluate(env *expr.Env, stored []byte) (indexed, ok bool) {
 	x := b.index
-	if x.Predicate != nil {
-		if b.tested.Decode(stored, b.row) != nil {
-			return false, false
-		}
-		env.Reset()
-		if inside, err := x.Predicate.Holds(env, b.row); !inside {
-			return false, err == nil
+	if b.filter != nil {
+		if inside, ok := b.filter.test(env, stored); !inside {
+			return false, ok
 		}
 	}
 	if b.computed.Decode(stored, b.row) != nil {
