@@ -183,6 +183,7 @@ func (e *Engine) runTurn(ctx context.Context, turn *change.Turn) (result change.
 	r, err := e.openBulk(ctx, turn.Statement)
 	if err == nil {
 		defer r.Close()
+		r.calls.isExpiry = turn.Expiry != ""
 		err = r.runBatches(ctx, turn, &result)
 	}
 	switch {

@@ -37,6 +37,7 @@ type callStack struct {
 	view       *view     // nil if the innermost is volatile
 	isDefiner  bool      // the session has the privileges of one's owner
 	isConfined bool      // see confineToOwner
+	isExpiry   bool      // the session deletes expired rows: see attached_code.go
 	bytes      int       // of stack
 	triggers   int       // how many of them are triggers
 	noticed    bool      // one has sent the client a notice, so that its statement cannot be retried unseen

@@ -86,7 +86,7 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 	}
 	defer f.session.enterDatabaseOf(schema, c.Table)()
 	defer f.session.enterRoutines(f.env)()
-	restore, err := f.enterAction(schema, trigger, c)
+	restore, err := f.session.enterCodeOf(schema, c.Table, c.IsAction && trigger.Before)
 	if err != nil {
 		return false, err
 	}
@@ -101,24 +101,6 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 		s.calls.view = seen
 	}
 	return plpgsql.Holds(routineHost{f.session}, trigger.When, rowArguments(c))
-}
-
-// enterAction has a foreign key's action run as the child's owner and count as a trigger, as in PostgreSQL. AFTER triggers come when it has ended.
-func (f *firing) enterAction(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), err error) {
-	if !c.IsAction || !trigger.Before {
-		return func() {}, nil
-	}
-	restoreUser := func() {}
-	if schema.OwnerOf(c.Table).ID == c.Table.Owner { // a dropped user's code must not run as the administrator
-		if restoreUser, err = f.session.becomeOwner(schema, c.Table); err != nil {
-			return nil, err
-		}
-	}
-	f.session.calls.triggers++
-	return func() {
-		f.session.calls.triggers--
-		restoreUser()
-	}, nil
 }
 
 func (f *firing) find(c table.Change) int {
@@ -258,7 +240,7 @@ func (f *firing) fire(trigger *catalog.Trigger, c table.Change, returned func([]
 	if err != nil {
 		return err
 	}
-	restore, err := f.enterAction(schema, trigger, c)
+	restore, err := f.session.enterCodeOf(schema, c.Table, c.IsAction && trigger.Before)
 	if err != nil {
 		return err
 	}

@@ -424,6 +424,23 @@ func (fk *foreignKey) leadingColumns(index *catalog.Index) (positions []int) {
 	return positions
 }
 
+// An ActionSession is an Env's Session that has privileges. Until restore is called, it has those for an action on a child.
+type ActionSession interface {
+	EnterAction(schema *catalog.Schema, child *catalog.Table) (restore func(), _ error)
+}
+
+// defaultInAction evaluates a child's default. Its functions must not get the privileges of whoever has changed the parent.
+func (s *Statement) defaultInAction(child *catalog.Table, value *expr.Expr) (datum.Datum, error) {
+	if session, ok := s.env().Session.(ActionSession); ok && value.Volatility() != expr.Immutable {
+		restore, err := session.EnterAction(s.schema, child)
+		if err != nil {
+			return datum.Null, err
+		}
+		defer restore()
+	}
+	return s.txn.db.evalDefault(s.env(), nil, value)
+}
+
 // actOn applies CASCADE, SET NULL or SET DEFAULT to a locked row.
 func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row, movesAtOnce bool) (err error) {
 	if s.txn.isolation != txn.ReadCommitted && row.Ref.entry.Time > s.txn.snapshot {
@@ -448,7 +465,7 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row, movesAtOnce bool
 		case action == catalog.SetDefault && column.Sequence != nil:
 			err = pgerr.Unsupported("SET DEFAULT of a serial or identity column")
 		case action == catalog.SetDefault && column.Default != nil:
-			values[slot], err = s.txn.db.evalDefault(env, nil, column.Default.Revised(s.schema.Revision()))
+			values[slot], err = s.defaultInAction(child, column.Default.Revised(s.schema.Revision()))
 		default:
 			values[slot] = datum.Null
 		}
