@@ -18,7 +18,20 @@ import (
 
 // NewSender returns what runs the session's replication commands, for Replicate.
 func (s *Session) NewSender(conn replication.Conn) *replication.Sender {
-	return &replication.Sender{Feed: s.engine.Feed, Clock: s.engine.Jobs.Clock, Conn: conn, PID: uint32(s.variables.pid), UseSnapshot: s.variables.importSnapshot}
+	return &replication.Sender{
+		Feed: s.engine.Feed, Clock: s.engine.Jobs.Clock, Conn: conn, PID: uint32(s.variables.pid),
+		Authorize: s.authorizeReplication, UseSnapshot: s.variables.importSnapshot,
+	}
+}
+
+// authorizeReplication comes before each command, and before each period of a stream, which may last for months.
+func (s *Session) authorizeReplication(schema *catalog.Schema, database catalog.TableID, isBackup bool) error {
+	user := s.variables.user
+	role := user.Role(schema)
+	if isBackup && !role.Superuser {
+		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may read the changes of all databases")
+	}
+	return cmp.Or(role.CheckReplication(), user.CheckScope(schema, schema.Scope(database), catalog.Connect))
 }
 
 // Replicate is Query for a replication connection, which takes its own commands besides SQL.
@@ -39,12 +52,10 @@ func (s *Session) Replicate(ctx context.Context, sender *replication.Sender, tex
 	if err != nil {
 		return err
 	}
-	user := s.variables.user
-	if err := cmp.Or(user.Role(schema).CheckReplication(), user.CheckConnect(schema, s.settings.Planner.Path.DatabaseName())); err != nil {
+	if sender.Database, err = replication.DatabaseOf(schema, s.settings.Planner.Path); err != nil {
 		return err
 	}
-	sender.Superuser = user.Role(schema).Superuser
-	if sender.Database, err = replication.DatabaseOf(schema, s.settings.Planner.Path); err != nil {
+	if err := s.authorizeReplication(schema, sender.Database.ID, false); err != nil {
 		return err
 	}
 	tag, err := sender.Run(ctx, command)

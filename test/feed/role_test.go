@@ -43,3 +43,24 @@ func TestReplicationIsForItsRoleAndItsDatabase(t *testing.T) {
 	admin.Do("ALTER USER capture NOREPLICATION")
 	want(pgerr.InsufficientPrivilege, commands...)
 }
+
+func TestAStreamEndsWithItsUsersPrivilege(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	admin := n.Connect()
+	admin.Do("CREATE TABLE t (id int); REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC")
+	for user, revocation := range map[string]string{
+		"demoted": "ALTER USER demoted NOREPLICATION", "barred": "REVOKE CONNECT ON DATABASE ledgerline FROM barred",
+	} {
+		admin.Do("CREATE USER " + user + " REPLICATION; GRANT CONNECT ON DATABASE ledgerline TO " + user)
+		c := subscribe(t, admin, user, "FOR TABLE t")
+		if err := c.tryConnect(strings.Replace(n.DSN, "ledgerline@", user+"@", 1)); err != nil {
+			t.Fatal(err)
+		}
+		admin.Do("INSERT INTO t VALUES (1)")
+		c.expect(admin, "insert t 1")
+		admin.Do(revocation)
+		admin.Do("INSERT INTO t VALUES (2)")
+		c.expectFailure(pgerr.InsufficientPrivilege)
+	}
+}

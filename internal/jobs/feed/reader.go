@@ -62,6 +62,7 @@ type Reader struct {
 	service      *Service
 	claim        *Claim
 	publications []string
+	authorize    func(*catalog.Schema) error
 	start        base.Timestamp // the consumer has the commits up to this, so they are read only to be counted
 	counted      uint64         // the number of the last transaction
 	span         time.Duration  // of the next period
@@ -81,12 +82,13 @@ type Reader struct {
 }
 
 // Read returns a Reader of some publications, or without any, of all databases. It begins after a position, or after the slot's if that is later.
-func (c *Claim) Read(ctx context.Context, after base.Timestamp, publications []string) (*Reader, error) {
+// Each period is delivered only if authorize accepts a schema that is at least as new as its commits.
+func (c *Claim) Read(ctx context.Context, after base.Timestamp, publications []string, authorize func(*catalog.Schema) error) (*Reader, error) {
 	s := c.service
 	from := c.progress.restart()
 	r := &Reader{
 		Position: from.at, start: after, counted: from.number,
-		service: s, claim: c, publications: publications, span: minSpan, covered: coverages{},
+		service: s, claim: c, publications: publications, authorize: authorize, span: minSpan, covered: coverages{},
 	}
 	if len(publications) == 0 || r.checkRetained() != nil { // a backup needs no numbers
 		r.Position = max(r.Position, after)
@@ -141,6 +143,9 @@ func (r *Reader) Next(ctx context.Context, sink Sink) error {
 	case err != nil || p == nil:
 		return err
 	}
+	if err := r.authorize(r.newestSchema()); err != nil {
+		return err
+	}
 	if err := p.deliver(sink); err != nil {
 		return err
 	}
@@ -151,6 +156,14 @@ func (r *Reader) Next(ctx context.Context, sink Sink) error {
 	}
 	r.Position = p.through
 	return nil
+}
+
+// newestSchema needs both: a reader that is behind keeps its horizon for long, and a node that was frozen has an old Latest.
+func (r *Reader) newestSchema() *catalog.Schema {
+	if latest := r.service.Leases.Latest(); latest.Version > r.present.Version {
+		return latest
+	}
+	return r.present
 }
 
 // gatherNext returns the next period with its changes, or nil if there is none yet.

@@ -41,12 +41,13 @@ type Stream interface {
 
 // A Sender runs the commands of one connection. It must be closed.
 type Sender struct {
-	Feed      *feed.Service
-	Clock     *clock.Clock
-	Conn      Conn
-	PID       uint32
-	Database  *catalog.Table // of the next command
-	Superuser bool           // likewise
+	Feed     *feed.Service
+	Clock    *clock.Clock
+	Conn     Conn
+	PID      uint32
+	Database *catalog.Table // of the next command
+	// Authorize fails unless the user may replicate a database under a schema, or with isBackup, all databases.
+	Authorize func(schema *catalog.Schema, database catalog.TableID, isBackup bool) error
 	// UseSnapshot is SET TRANSACTION SNAPSHOT in the connection's session.
 	UseSnapshot func(ctx context.Context, snapshot string) error
 

@@ -57,8 +57,9 @@ func (s *Sender) start(ctx context.Context, c *Command) error {
 	if err != nil {
 		return err
 	}
-	if len(publications) == 0 && !s.Superuser {
-		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may use the option %s", allDatabases)
+	authorize := func(schema *catalog.Schema) error { return s.Authorize(schema, s.Database.ID, len(publications) == 0) }
+	if err := authorize(s.Feed.Leases.Latest()); err != nil {
+		return err
 	}
 	claim := s.temporary[c.slot]
 	if claim == nil {
@@ -70,7 +71,7 @@ func (s *Sender) start(ctx context.Context, c *Command) error {
 	if claim.Database != s.Database.ID {
 		return pgerr.New(pgerr.NotInPrerequisiteState, "replication slot %q was not created in this database", c.slot)
 	}
-	reader, err := claim.Read(ctx, c.start.through(), publications)
+	reader, err := claim.Read(ctx, c.start.through(), publications, authorize)
 	if err != nil {
 		return err
 	}
