@@ -1,7 +1,7 @@
 # Work that outlives its statement keeps no privilege, and lends none
 
 Status: current.
-Subject: Security (bug).
+Subject: Security and operations (bug).
 
 **The problem.** An independent check tried this round's features as a plain user, on a secure cluster. The new views and functions refused it. Three things did not.
 
