@@ -9,10 +9,10 @@ Subject: Security and operations (bug).
 |---|---|
 | X10 | An expiry job runs as its table's owner. For the administrator's table it ran a child's `AFTER` triggers, their conditions and its defaults as the administrator, so `ALL` on a table with a `ttl` was enough to become a superuser. A dropped user's table passes to the administrator, and its triggers then ran likewise. |
 | X10 | `SET DEFAULT` evaluated the child's default as whoever deleted the parent. PostgreSQL does that as the child's owner. This fault is older than expiry. |
-| X6 | A feed's stream asked for `REPLICATION` only when it began. It went on sending rows after `DROP USER`, `NOREPLICATION` and `REVOKE CONNECT`. |
+| X6 | A feed's stream asked for `REPLICATION` only when it began. It went on sending rows after `DROP USER`, `NOREPLICATION` and `REVOKE CONNECT`. A session that had run `LISTEN` went on getting notifications likewise. |
 
 **The rule.** A table's code runs with the privileges of whoever chose to run it, and nobody chooses an expiry. So that job confines another user's table to that user, as `REFRESH` does ([`attached_code.go`](../internal/sql/attached_code.go)).
-If that user has been dropped, the trigger fails, and the job counts the row among those that it could not delete, until the table has a new owner. A stream asks again before each period, under a schema that is at least as new as the period's commits.
+If that user has been dropped, the trigger fails, and the job counts the row among those that it could not delete, until the table has a new owner. A stream asks again before each period, under a schema that is at least as new as the period's commits. A listener is checked before each delivery, under its node's newest schema, and is disconnected if that refuses it.
 
 | Option | Why not |
 |---|---|

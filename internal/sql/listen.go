@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/notify"
 	"ledgerline/internal/table"
 )
@@ -194,6 +195,11 @@ func (s *Session) listen(ctx context.Context, channel string) error {
 	}
 	if s.block.listener == nil {
 		s.block.listener = s.engine.Notifications.NewListener(s.client.Terminate)
+		user, leases := s.block.user, s.engine.Leases // it is called on other goroutines
+		s.block.listener.Authorize = func(database uint32) error {
+			schema := leases.Latest()
+			return user.CheckScope(schema, schema.Scope(catalog.TableID(database)), catalog.Connect)
+		}
 	}
 	s.block.channels.listens++
 	return s.block.addChannelAction(ctx, "LISTEN", channel, "")

@@ -135,3 +135,23 @@ func TestAListenerCannotSlipBetweenACommitAndItsDDL(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAListenerIsDisconnectedOnceItMayNotConnect(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	admin := n.Connect()
+	admin.Do("CREATE USER app")
+	listener := testcluster.Connect(t, n.DSN+"&user=app")
+	listener.Do("LISTEN jobs")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	admin.Do("NOTIFY jobs")
+	if _, err := listener.WaitForNotification(ctx); err != nil {
+		t.Fatal(err)
+	}
+	admin.Do("REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC")
+	admin.Do("NOTIFY jobs, 'secret'")
+	if got, err := listener.WaitForNotification(ctx); testcluster.Code(err) != pgerr.InsufficientPrivilege {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

@@ -9,6 +9,9 @@ import (
 
 // A Listener is a session that has run LISTEN. Its notifications wait until it is outside a transaction.
 type Listener struct {
+	// Authorize, if it is set before the first Change, says whether the user may still hear a database. An error disconnects it.
+	Authorize func(database uint32) error
+
 	hub       *Hub
 	terminate func(*pgerr.Error)
 	sending   sync.Mutex // held from taking the backlog until that is sent
@@ -108,6 +111,14 @@ func (l *Listener) drain() {
 	}
 	l.woken = false
 	l.hub.mu.Unlock()
+	for i := 0; i < len(items) && l.Authorize != nil; i++ {
+		if err := l.Authorize(items[i].Database); err != nil {
+			l.hub.mu.Lock()
+			defer l.hub.mu.Unlock()
+			l.disconnect(pgerr.From(err))
+			return
+		}
+	}
 	if len(items) > 0 {
 		send(items)
 	}
