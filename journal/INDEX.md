@@ -1359,6 +1359,7 @@ This page is generated. [README.md](README.md) says how.
 | [3213](3213-an-empty-node-whose-join-was-gone.md) | `status` misadvised an empty node whose `--join` was gone | current |
 | [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
+| [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
 
 ## Fault tests and the checker
 
