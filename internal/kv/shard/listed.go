@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shard/rowcache"
 	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
@@ -20,6 +21,7 @@ func (l *leader) cachedKeys(at base.Timestamp, scan *shardapi.Scan) listedVersio
 	}
 	cache, versions := l.cached(scan.Index), make(listedVersions, len(scan.Keys))
 	for i, key := range scan.Keys {
+		rowcache.Prefetch(cache, scan.Keys, i, func(key []byte) []byte { return key })
 		v, hit := l.getCached(cache, shardapi.Span{Index: scan.Index, Start: key}, at)
 		if !hit {
 			return nil

@@ -78,6 +78,7 @@ func (m *model) write() {
 
 func (m *model) get() {
 	want, x, ticket := *m.pick(), m.index(), m.cache.Ticket()
+	Prefetch(x, m.newest, len(m.pending)%len(m.newest)/prefetchKeys*prefetchKeys, func(v store.Version) []byte { return v.Key })
 	switch got, known := x.Get(want.Key); {
 	case !known:
 		m.pending = append(m.pending, func() { x.Fill(want, ticket) })
@@ -219,11 +220,22 @@ func BenchmarkGet(b *testing.B) {
 	for n := range rows {
 		x.Fill(row(n), c.Ticket())
 	}
-	key := make([]byte, 8)
-	for b.Loop() {
-		binary.BigEndian.PutUint64(key, rand.Uint64N(rows))
-		if _, known := x.Get(key); !known {
-			b.Fatal("a miss")
-		}
+	keys := slices.Collect(slices.Chunk(make([]byte, 8*prefetchKeys), 8))
+	for _, prefetching := range []bool{false, true} {
+		b.Run(fmt.Sprintf("keys=%d/prefetch=%t", len(keys), prefetching), func(b *testing.B) {
+			for b.Loop() {
+				for _, key := range keys {
+					binary.BigEndian.PutUint64(key, rand.Uint64N(rows))
+				}
+				for i, key := range keys {
+					if prefetching {
+						Prefetch(x, keys, i, func(key []byte) []byte { return key })
+					}
+					if _, known := x.Get(key); !known {
+						b.Fatal("a miss")
+					}
+				}
+			}
+		})
 	}
 }
