@@ -1226,6 +1226,8 @@ This page is generated. [README.md](README.md) says how.
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
 | [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
+| [4750](4750-prefetch-a-batch-of-rows.md) | Prefetch the cached rows of a batch of keys | current |
+| [4751](4751-half-load-trades-cpu-for-latency.md) | At half load, each way to wake fewer threads costs latency | current. It follows [4740](4740-where-a-requests-cpu-goes.md), and changes nothing |
 
 ## Overload and memory
 
