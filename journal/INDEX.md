@@ -210,6 +210,7 @@ This page is generated. [README.md](README.md) says how.
 | [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
 | [4783](4783-a-load-does-not-wait-for-its-slowest-copy.md) | A load ends soon after a majority has its files, and the other copies go on behind it | current. It changes [78](078-build-sst-files-on-one-replica.md) |
 | [4790](4790-where-a-builds-cpu-goes.md) | Write tables in aligned pieces, report by work done, and touch less memory | current. It follows [2140](2140-a-sample-sort-and-short-loops.md) and [4782](4782-workers-shuffle-through-files-and-feeds.md) |
+| [4791](4791-remember-a-predicates-verdicts.md) | A build remembers a predicate's verdict on each value of its column | current. It follows [4790](4790-where-a-builds-cpu-goes.md) |
 | [4830](4830-race-the-tail-of-a-phase.md) | Race the last nodes of a phase early, and poll them directly | current. It adds to [175](175-race-a-slow-machines-tasks.md) |
 
 ### Bugs that independent checks found
