@@ -44,3 +44,12 @@ func (p planner) explained(explain *query) (*query, error) {
 	}
 	return p.engine.plans.parse(text, explain.declared)
 }
+
+// finishAnalyzed runs the query of an EXPLAIN ANALYZE, and waits for its time to be confirmed, so that the report has that wait too.
+func (s *Session) finishAnalyzed(ctx context.Context, p *Portal) error {
+	s.block.statement = p.run.Statement
+	if _, err := p.run.Drain(ctx); err != nil {
+		return err
+	}
+	return s.block.txn.AwaitConfirmation(ctx)
+}

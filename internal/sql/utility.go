@@ -77,7 +77,7 @@ func (s *Session) utilityColumns(ctx context.Context, tree *pg.Node) ([]plan.Col
 	case tree.GetVariableShowStmt() != nil:
 		return showColumns(tree.GetVariableShowStmt().Name), nil
 	case tree.GetExplainStmt() != nil:
-		return plan.ExplainColumns, nil
+		return plan.ExplainColumns(tree.GetExplainStmt())
 	case tree.GetFetchStmt() != nil:
 		return s.portals.fetchColumns(tree.GetFetchStmt()), nil
 	case execute != nil:

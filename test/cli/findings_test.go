@@ -40,7 +40,7 @@ func TestStatusNamesAHotRowAndANodeThatWasSilent(t *testing.T) {
 		c.Node(3).Resume()
 		status := admin.Diagnose(t.Context(), []string{c.Node(1).DSN})
 		named := slices.ContainsFunc(status.Vitals, func(v admin.Vitals) bool {
-			return v.Node == 3 && v.Stalled > 0 && (v.Slow == "silent node" || v.Slow == "stalling node")
+			return v.Node == 3 && v.Stalled > 0 && (v.Suspected == "silent node" || v.Suspected == "stalling node")
 		})
 		if longest := c.Node(3).Metric("ledgerline_longest_stall_seconds"); !named || longest < 1 {
 			return fmt.Errorf("its longest stall is %v s, and status has %+v", longest, status.Vitals)

@@ -200,7 +200,7 @@ func TestStatistics(t *testing.T) {
 	t.Run("a join that meets a common key turns to another plan, and repeats no row", func(t *testing.T) {
 		conn.Do("CREATE TABLE w (id int PRIMARY KEY, buyer int); INSERT INTO w VALUES (1, 11), (2, 13), (3, 14), (4, 16), (5, 17), (6, 19), (7, 20), (8, 22), (9, 1)")
 		conn.Do("ANALYZE w, o")
-		fellBackLate := regexp.MustCompile(`(?s)Lookup Join .{0,60}\(actual rows=[1-9].*Fell back`)
+		fellBackLate := regexp.MustCompile(`(?s)Lookup Join .{0,60}\(actual time=\S+ rows=[1-9].*Fell back`)
 		late := false
 		for limit := 2; limit <= 8; limit++ {
 			query := fmt.Sprint("SELECT o.id FROM w JOIN o USING (buyer) WHERE cents < 600 ORDER BY w.id LIMIT ", limit)

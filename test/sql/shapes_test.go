@@ -119,7 +119,7 @@ func TestEverydayShapesOfQueries(t *testing.T) {
 		}
 	}
 	plan := strings.Join(conn.Rows("EXPLAIN ANALYZE SELECT id, upper(s) FROM t ORDER BY c + 1 DESC, s LIMIT 3"), "\n")
-	if sent, _ := strconv.Atoi(regexp.MustCompile(`Scan.*actual rows=(\d+)`).FindStringSubmatch(plan)[1]); sent > 600 {
+	if sent, _ := strconv.Atoi(regexp.MustCompile(`Scan.*actual time=\S+ rows=(\d+)`).FindStringSubmatch(plan)[1]); sent > 600 {
 		t.Errorf("the shards have sent rows that cannot be among the first:\n%s", plan)
 	}
 }

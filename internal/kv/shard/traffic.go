@@ -19,8 +19,8 @@ const (
 	maxSampledWrites = 16
 	// A key is reported from so many reads or writes a second, or waiters for its lock.
 	minKeyReads, minKeyWrites, minKeyWaiters = 500, 50, 1
-	// An index is reported once scans discard so many of its entries a second. Only pages that discard minPageDiscards count.
-	minDiscards, minPageDiscards = 50_000, 128
+	// Only a page that discards so many entries counts. Any rate is reported, since a node has only its share of a table's.
+	minPageDiscards = 128
 	// maxReported bounds each list of keys in a Traffic.
 	maxReported = 5
 )
@@ -130,7 +130,7 @@ func (h *Host) Traffic() (t Traffic) {
 		t.Written = append(t.Written, keysOf(writes, l.id, minKeyWrites)...)
 		t.Awaited = append(t.Awaited, l.hotKeys()...)
 	})
-	h.discards.with(func(m *heat.Meter) { t.Discarded = keysOf(m, 0, minDiscards) })
+	h.discards.with(func(m *heat.Meter) { t.Discarded = keysOf(m, 0, 1) })
 	t.Awaited = slices.DeleteFunc(t.Awaited, func(k HotKey) bool { return k.MeanWaiters() < minKeyWaiters })
 	t.Read, t.Written, t.Discarded = Top(t.Read, FastestFirst), Top(t.Written, FastestFirst), Top(t.Discarded, FastestFirst)
 	t.Awaited = Top(t.Awaited, HottestFirst)

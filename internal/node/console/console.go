@@ -34,15 +34,15 @@ var static embed.FS
 var queries = map[string]string{
 	"jobs":       "SELECT *, now() AS now_ms FROM ledgerline.jobs ORDER BY finished_at DESC NULLS FIRST, id DESC LIMIT 300",
 	"job_shards": "SELECT * FROM ledgerline.job_shards",
-	"nodes":      "SELECT * FROM ledgerline.nodes ORDER BY id",
+	"nodes":      "SELECT id, address, zone, live, schema_version, state, replicas, moving, etcd FROM ledgerline.nodes ORDER BY id", // slow would wait for a silent node
 	"shards":     "SELECT * FROM ledgerline.shards ORDER BY id",
 	"indexes":    "SELECT * FROM ledgerline.indexes ORDER BY bytes DESC, name LIMIT 1000",
 	"hot_keys":   "SELECT * FROM ledgerline.hot_keys LIMIT 10",
 	"vitals":     "SELECT * FROM ledgerline.vitals ORDER BY node",
 	"findings":   "SELECT * FROM ledgerline.findings ORDER BY degrades DESC LIMIT 30",
 	// A number of JavaScript cannot hold a queryid.
-	"statements": `SELECT queryid::text, query, rolname, calls, rows, total_exec_time, mean_exec_time, max_exec_time
-		FROM pg_stat_statements LEFT JOIN pg_roles ON oid = userid ORDER BY total_exec_time DESC LIMIT 50`,
+	"statements": `SELECT queryid::text, query, rolname, calls, rows, total_ms, p99_ms, max_ms, indexes, latest_p50_ms, former_indexes, former_p50_ms
+		FROM ledgerline.statements LEFT JOIN pg_roles ON oid = userid ORDER BY total_ms DESC LIMIT 50`,
 	"advice": `SELECT action, statement, reason, queryids::text[], seconds_saved_a_day, build_seconds, extra_shards_per_write FROM ledgerline.advice`,
 }
 

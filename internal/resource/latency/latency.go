@@ -39,8 +39,28 @@ func (h *History) Observe(ended time.Time, took time.Duration) {
 	if s.second.Load() != second {
 		h.reuse(s, second)
 	}
-	bucket := int(bucketsPerOctave * math.Log2(float64(max(took, smallest))/float64(smallest)))
-	s.counts[min(bucket, buckets-1)].Add(1)
+	s.counts[bucketOf(took)].Add(1)
+}
+
+func bucketOf(took time.Duration) int {
+	return min(int(bucketsPerOctave*math.Log2(float64(max(took, smallest))/float64(smallest))), buckets-1)
+}
+
+// Counts is one histogram that forgets nothing, and that several goroutines may add to.
+type Counts [buckets]atomic.Uint64
+
+// Observe records a statement.
+func (c *Counts) Observe(took time.Duration) { c[bucketOf(took)].Add(1) }
+
+// Histogram returns the counts so far.
+func (c *Counts) Histogram() Histogram {
+	h := Histogram{}
+	for bucket := range c {
+		if count := c[bucket].Load(); count > 0 {
+			h[bucket] = count
+		}
+	}
+	return h
 }
 
 func (h *History) reuse(s *slot, second int64) {
@@ -82,9 +102,7 @@ func (h *History) Recent(now time.Time, window time.Duration) Histogram {
 	sum := Histogram{}
 	for second, histogram := range h.Since(now.Add(-window).Unix()) {
 		if second < now.Unix() {
-			for bucket, count := range histogram {
-				sum[bucket] += count
-			}
+			sum.Add(histogram)
 		}
 	}
 	return sum
@@ -96,9 +114,14 @@ func (s Series) Add(other Series) {
 		if s[second] == nil {
 			s[second] = Histogram{}
 		}
-		for bucket, count := range histogram {
-			s[second][bucket] += count
-		}
+		s[second].Add(histogram)
+	}
+}
+
+// Add merges another histogram into h.
+func (h Histogram) Add(other Histogram) {
+	for bucket, count := range other {
+		h[bucket] += count
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/stage"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/sql/activity"
 )
@@ -113,6 +114,7 @@ func (s *Session) open(ctx context.Context, key Key) (_ *hold, err error) {
 
 // acquire asks for a stronger mode than the session has, and notes what it leaves in etcd.
 func (s *Session) acquire(ctx context.Context, h *hold, request Request) (granted bool, err error) {
+	defer stage.NamedLock.Begin(ctx).End()
 	wanted := h.record
 	wanted.claim = claimOf(request.Mode)
 	if h.mode() == Shared {

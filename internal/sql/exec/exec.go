@@ -183,6 +183,9 @@ func (x *Execution) Drain(ctx context.Context) (count int64, err error) {
 		}
 	}
 	x.root, x.drained = replay(kept, count, width), true
+	if x.shared != nil && x.shared.report != nil { // it is printed again, since its times are to include the commit
+		x.root = deferred(x.shared.report.print)
+	}
 	return count, nil
 }
 
@@ -250,36 +253,12 @@ func (x *Execution) top() *Execution {
 	return x
 }
 
-// A rowCount is what EXPLAIN ANALYZE reports of a node.
-type rowCount struct{ rows, runs int64 }
-
 // open makes the operator for a node.
 func (x *Execution) open(node plan.Node, want demand) (operator, error) {
-	op, err := x.operatorFor(node, want)
-	if err != nil {
-		return op, err
+	if x.shared != nil && x.shared.counts != nil {
+		return x.openMeasured(node, want)
 	}
-	return x.counted(node, op), nil
-}
-
-// counted has EXPLAIN ANALYZE count the rows of a node's operator.
-func (x *Execution) counted(node plan.Node, op operator) operator {
-	if x.shared == nil || x.shared.counts == nil {
-		return op
-	}
-	count := x.shared.counts[node]
-	if count == nil {
-		count = new(rowCount)
-		x.shared.counts[node] = count
-	}
-	count.runs++
-	return operatorFunc(func() ([]datum.Datum, error) {
-		row, err := op.next()
-		if row != nil {
-			count.rows++
-		}
-		return row, err
-	})
+	return x.operatorFor(node, want)
 }
 
 func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {

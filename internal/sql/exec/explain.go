@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgerline/internal/base/stage"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
@@ -18,11 +19,20 @@ import (
 
 // A step is a node as EXPLAIN shows it.
 type step struct {
-	title   string // "" for a node that is not shown, such as a projection
-	details []string
-	slots   []string // how to print a reference to each slot of its rows
-	inputs  []*step
-	label   bool // it is no node, but says what its input is
+	title    string // "" for a node that is not shown, such as a projection
+	details  []property
+	identity []property     // what JSON has in place of the title, if that is more than a type of node
+	estimate *plan.Estimate // nil for a label
+	actual   *actual        // nil unless it has run under EXPLAIN ANALYZE
+	slots    []string       // how to print a reference to each slot of its rows
+	inputs   []*step
+	label    bool // it is no node, but says what its input is
+}
+
+// A property is something that EXPLAIN says of a step.
+type property struct {
+	name  string
+	items []string
 }
 
 // An explainer describes the plan of an Execution.
@@ -38,12 +48,12 @@ type explainer struct {
 func (x *Execution) explain(node *plan.Explain) (operator, error) {
 	began := time.Now()
 	if node.Analyze {
-		x.share().counts = map[plan.Node]*rowCount{}
+		x.share().counts = map[plan.Node]*actual{}
 		if err := x.each(node.Input, func([]datum.Datum) error { return nil }); err != nil {
 			return nil, err
 		}
 	}
-	took, work := time.Since(began), x.Statement.Work()
+	work := x.Statement.Work()
 	// Without these, folding leaves the subqueries and the parameters that operators set as they are.
 	x.Env.Subqueries, x.Env.Params = nil, x.Env.Params[:len(x.plan.Parameters)]
 	e := &explainer{Execution: x, node: node, qualify: len(x.plan.Uses) > 1, shown: map[int]bool{}}
@@ -51,22 +61,14 @@ func (x *Execution) explain(node *plan.Explain) (operator, error) {
 	if err := cmp.Or(err, e.err); err != nil {
 		return nil, err
 	}
-	if err := x.Env.Reserve(top.indentation(0)); err != nil {
+	r := &report{options: node, top: top, work: work, began: began, waits: stage.AccountOf(x.Env.Context)}
+	if err := x.Env.Reserve(r.printingBytes(top, 0)); err != nil {
 		return nil, err
 	}
-	lines := top.appendLines(nil, "", "")
-	if node.Analyze && node.Costs {
-		lines = append(lines, fmt.Sprintf("Work: cost=%.0f calls=%d requests=%d entries=%d fetches=%d shards=%d",
-			work.Cost(), work.Calls, work.Requests, work.Entries, work.Fetches, work.Shards))
-	}
 	if node.Analyze {
-		lines = append(lines, fmt.Sprintf("Execution Time: %.3f ms", took.Seconds()*1000))
+		x.share().report = r
 	}
-	rows := make([][]datum.Datum, len(lines))
-	for i, line := range lines {
-		rows[i] = []datum.Datum{datum.NewText(line)}
-	}
-	return fromRows(rows), nil
+	return r.print()
 }
 
 // stepBytes is about what a step takes.
@@ -87,9 +89,7 @@ func (x *explainer) describe(node plan.Node) (s *step, err error) {
 	if err := cmp.Or(x.Env.Reserve(stepBytes), x.describeNode(s, node)); err != nil {
 		return nil, err
 	}
-	if s.title != "" {
-		s.title += x.figures(node)
-	}
+	s.estimate, s.actual = node.Estimated(), x.share().counts[node]
 	pending := x.pending
 	x.pending = nil
 	for _, index := range pending {
@@ -102,21 +102,6 @@ func (x *explainer) describe(node plan.Node) (s *step, err error) {
 	return s, nil
 }
 
-// figures returns what was expected of a node, and what it did.
-func (x *explainer) figures(node plan.Node) (text string) {
-	if e := node.Estimated(); x.node.Costs {
-		text = fmt.Sprintf("  (cost=%.2f..%.2f rows=%.0f)", e.Startup, e.Cost, e.Rows)
-	}
-	switch count := x.share().counts[node]; {
-	case count == nil:
-	case count.runs > 1:
-		text += fmt.Sprintf(" (actual rows=%d loops=%d)", (count.rows+count.runs/2)/count.runs, count.runs)
-	default:
-		text += fmt.Sprintf(" (actual rows=%d)", count.rows)
-	}
-	return text
-}
-
 func (x *explainer) describeNode(s *step, node plan.Node) error {
 	switch node := node.(type) {
 	case *plan.Scan:
@@ -127,6 +112,7 @@ func (x *explainer) describeNode(s *step, node plan.Node) error {
 		describeFunction(s, node)
 	case *plan.CTEScan:
 		s.title, s.slots = "CTE Scan on "+expr.QuoteIdentifier(node.Of.Name), namesOf(expr.QuoteIdentifier(node.Of.Name)+".", node.Of.Columns)
+		s.identify("CTE Scan", "CTE Name", node.Of.Name)
 	case *plan.Filter:
 		s.title = "Filter"
 		s.detail("Filter", x.show(s.slots, node.Condition)...)
@@ -203,6 +189,7 @@ func (x *explainer) describeValues(s *step, node *plan.Values) {
 
 func describeFunction(s *step, node *plan.Function) {
 	s.title = "Function Scan on " + node.Calls[0].Name
+	s.identify("Function Scan", "Function Name", node.Calls[0].Name)
 	for _, call := range node.Calls {
 		s.slots = append(s.slots, namesOf("", call.Columns)...)
 	}
@@ -219,14 +206,19 @@ func namesOf(prefix string, columns []plan.Column) (names []string) {
 }
 
 func (x *explainer) describeModify(s *step, t *catalog.Table, set []logical.Assignment) {
-	s.title = "Update on "
 	if len(set) == 0 {
-		s.title = "Delete on "
+		s.modifies("Delete", t)
+	} else {
+		s.modifies("Update", t)
 	}
-	s.title += expr.QuoteIdentifier(t.Name)
 	for _, assignment := range set {
 		x.noteSubplans(assignment.Value)
 	}
+}
+
+func (s *step) modifies(operation string, t *catalog.Table) {
+	s.title = operation + " on " + expr.QuoteIdentifier(t.Name)
+	s.identify("ModifyTable", "Operation", operation, "Relation Name", t.Name)
 }
 
 var joinKinds = [...]string{
@@ -244,6 +236,7 @@ func (x *explainer) describeJoin(s *step, node *plan.Join) {
 		method, label = "Nested Loop", "Join Cond"
 	}
 	s.title = method + joinKinds[node.Kind] + " Join"
+	s.identify(strings.Replace(method+" Join", "Loop Join", "Loop", 1), "Join Type", cmp.Or(strings.TrimSpace(joinKinds[node.Kind]), "Inner"))
 	outer, inner := s.inputs[0].slots[:node.OuterWidth], s.inputs[1].slots[:node.InnerWidth]
 	s.slots = slices.Concat(outer, inner)
 	for _, key := range node.Keys {
@@ -263,40 +256,17 @@ func (x *explainer) describeJoin(s *step, node *plan.Join) {
 	}
 }
 
-// indentation returns at least the bytes of blanks that appendLines makes for s and its inputs. They
-// grow with the square of the plan's height.
-func (s *step) indentation(indent int) (bytes int) {
-	if s.title != "" {
-		indent += len("->  ") + 2
-		bytes = indent * (2 + len(s.details))
-	}
-	for _, input := range s.inputs {
-		bytes += input.indentation(indent)
-	}
-	return bytes
-}
-
-// appendLines prints s and its inputs. arrow is empty for the topmost step that is shown.
-func (s *step) appendLines(lines []string, indent, arrow string) []string {
-	if s.label {
-		arrow = ""
-	}
-	if s.title != "" {
-		lines = append(lines, indent+arrow+s.title)
-		indent, arrow = indent+strings.Repeat(" ", len(arrow)+2), "->  "
-		for _, detail := range s.details {
-			lines = append(lines, indent+detail)
-		}
-	}
-	for _, input := range s.inputs {
-		lines = input.appendLines(lines, indent, arrow)
-	}
-	return lines
-}
-
 func (s *step) detail(label string, items ...string) {
 	if len(items) > 0 {
-		s.details = append(s.details, label+": "+strings.Join(items, ", "))
+		s.details = append(s.details, property{label, items})
+	}
+}
+
+// identify gives the step's type of node, and then pairs of a property's name and its value, as PostgreSQL's JSON has them.
+func (s *step) identify(nodeType string, pairs ...string) {
+	s.identity = []property{{"Node Type", []string{nodeType}}}
+	for pair := range slices.Chunk(pairs, 2) {
+		s.identity = append(s.identity, property{pair[0], pair[1:]})
 	}
 }
 
@@ -332,6 +302,11 @@ func (x *explainer) describeScan(s *step, node *plan.Scan) (err error) {
 		s.title = "Index Only Scan using " + index
 	default:
 		s.title = "Index Scan using " + index
+	}
+	if nodeType, _, indexed := strings.Cut(s.title, " using "); indexed {
+		s.identify(nodeType, "Index Name", node.Indexes()[0].Name, "Relation Name", node.Table.Name, "Alias", node.Alias)
+	} else {
+		s.identify(nodeType, "Relation Name", node.Table.Name, "Alias", node.Alias)
 	}
 	s.title += " on " + expr.QuoteIdentifier(node.Table.Name)
 	if node.Alias != node.Table.Name {
@@ -392,12 +367,14 @@ func columnNames(t *catalog.Table) []string {
 }
 
 func (x *explainer) describeAggregate(s *step, node *plan.Aggregate) {
-	s.title = "HashAggregate"
+	title, strategy := "HashAggregate", "Hashed"
 	if len(node.Keys) == 0 {
-		s.title = "Aggregate"
+		title, strategy = "Aggregate", "Plain"
 	} else if len(node.Presorted) > 0 {
-		s.title = "GroupAggregate"
+		title, strategy = "GroupAggregate", "Sorted"
 	}
+	s.title = title
+	s.identify("Aggregate", "Strategy", strategy)
 	keys := x.show(s.slots, node.Keys...)
 	s.detail("Group Key", keys...)
 	if node.Pushed {
@@ -414,7 +391,8 @@ func (x *explainer) describeAggregate(s *step, node *plan.Aggregate) {
 }
 
 func describeInsert(s *step, node *plan.Insert) {
-	s.title, s.slots = "Insert on "+expr.QuoteIdentifier(node.Table.Name), columnNames(node.Table)
+	s.modifies("Insert", node.Table)
+	s.slots = columnNames(node.Table)
 	if node.Conflict == nil {
 		return
 	}

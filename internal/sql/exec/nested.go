@@ -66,7 +66,8 @@ func (r *run) each(parent *Execution, node plan.Node, want demand, visit func(ro
 // shared is the state that all runs of a statement have in common.
 type shared struct {
 	plan          *plan.Plan
-	counts        map[plan.Node]*rowCount           // for EXPLAIN ANALYZE
+	counts        map[plan.Node]*actual             // for EXPLAIN ANALYZE
+	report        *report                           // likewise
 	virtual       map[*logical.Source]*virtualTable // the virtual tables that have been read
 	tallies       map[*plan.Scan]*tally
 	severalWrites bool // a With finishes the writes, when all are done

@@ -46,6 +46,8 @@ type Source struct {
 	NeedsTime bool
 	// Large is set for a virtual table that may not fit in memory.
 	Large LargeSource
+	// WithoutLast is set for a virtual table whose last column is costly. It leaves that NULL, and serves those who do not read it.
+	WithoutLast *Source
 }
 
 // A LargeSource gives a statement the same rows each time, so they need not be kept.

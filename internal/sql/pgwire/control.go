@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/stage"
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/kv/txn"
 )
@@ -47,7 +48,7 @@ func (a *control) begin() context.Context {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ctx == nil || a.ctx.Err() != nil {
-		a.ctx, a.cancel = context.WithCancelCause(clientContext)
+		a.ctx, a.cancel = context.WithCancelCause(stage.WithAccount(clientContext, new(stage.Account)))
 	}
 	if a.fatal != nil {
 		a.cancel(a.fatal)

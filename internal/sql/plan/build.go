@@ -49,7 +49,7 @@ func (p *planner) build(node logical.Node, n need) relation {
 	case *logical.Union:
 		return p.filtered(n, p.sinks, func(n need) relation { return p.union(node, n) })
 	case *logical.Function:
-		return p.filtered(n, none, func(need) relation { return p.function(p.withKeys(node, n.where)) })
+		return p.filtered(n, none, func(read need) relation { return p.function(p.withKeys(node, n.where, read)) })
 	case *logical.With:
 		return p.with(node, n)
 	case *logical.Lock:

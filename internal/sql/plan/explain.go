@@ -12,11 +12,30 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// ExplainColumns are the columns of EXPLAIN.
-var ExplainColumns = []Column{{Name: "QUERY PLAN", Type: datum.Text.Type()}}
+// ExplainColumns returns the columns of an EXPLAIN.
+func ExplainColumns(s *pg.ExplainStmt) ([]Column, error) {
+	explain, err := explainOptions(s)
+	if err != nil {
+		return nil, err
+	}
+	return explain.columns(), nil
+}
 
-func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
-	explain := &Explain{Costs: true}
+func (n *Explain) columns() []Column {
+	if n.JSON {
+		return []Column{{Name: "QUERY PLAN", Type: datum.JSON.Type()}}
+	}
+	return []Column{{Name: "QUERY PLAN", Type: datum.Text.Type()}}
+}
+
+// Analyzes reports whether the plan is that of an EXPLAIN ANALYZE.
+func (p *Plan) Analyzes() bool {
+	explain, ok := p.Root.(*Explain)
+	return ok && explain.Analyze
+}
+
+func explainOptions(s *pg.ExplainStmt) (*Explain, error) {
+	explain := &Explain{Costs: true, Timing: true, Summary: true}
 	for _, node := range s.Options {
 		option := node.GetDefElem()
 		var err error
@@ -25,10 +44,16 @@ func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
 			explain.Analyze, err = BoolOption(option)
 		case "costs":
 			explain.Costs, err = BoolOption(option)
-		case "verbose", "buffers", "timing", "summary", "settings", "wal":
+		case "timing":
+			explain.Timing, err = BoolOption(option)
+		case "summary":
+			explain.Summary, err = BoolOption(option)
+		case "verbose", "buffers", "settings", "wal":
 			_, err = BoolOption(option) // they are accepted, and change nothing
 		case "format":
-			if format := TextOption(option); format != "text" {
+			format := TextOption(option)
+			explain.JSON = format == "json"
+			if !explain.JSON && format != "text" {
 				err = pgerr.Unsupported("EXPLAIN (FORMAT %s)", strings.ToUpper(format))
 			}
 		default:
@@ -38,13 +63,20 @@ func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
 			return nil, bind.At(err, option.Location)
 		}
 	}
+	return explain, nil
+}
+
+func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
+	explain, err := explainOptions(s)
+	if err != nil {
+		return nil, err
+	}
 	p.estimatesRows = explain.Costs
-	var err error
 	explain.Input, err = p.statement(s.Query)
 	if !explain.Analyze {
 		p.plan.Writes = ""
 	}
-	p.plan.Command, p.plan.Columns, p.plan.Origins = "EXPLAIN", ExplainColumns, nil
+	p.plan.Command, p.plan.Columns, p.plan.Origins = "EXPLAIN", explain.columns(), nil
 	return explain, err
 }
 

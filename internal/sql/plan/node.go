@@ -323,11 +323,11 @@ type ModifyJoined struct {
 	Set   []logical.Assignment // none: DELETE
 }
 
-// Explain yields a description of Input, a line to a row.
+// Explain yields a description of Input, a line to a row, or one row of JSON.
 type Explain struct {
 	Estimate
-	Input          Node
-	Analyze, Costs bool
+	Input                                 Node
+	Analyze, Costs, Timing, Summary, JSON bool
 }
 
 func (n *Filter) Inputs() []Node       { return []Node{n.Input} }

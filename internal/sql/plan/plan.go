@@ -70,6 +70,8 @@ type Plan struct {
 
 	// Indexes are the secondary indexes that Root reads.
 	Indexes []*catalog.Index
+	// IndexNames lists them, and tells a statement's plans apart in its statistics.
+	IndexNames string
 	// UsesTables is set unless all that it reads is system views, functions and values.
 	UsesTables bool
 	// NeedsTime is set if it uses tables, or relies on the node's time in another way. Otherwise it can run without the time quorum.
@@ -238,6 +240,11 @@ func Build(statement *pg.Node, in Input) (*Plan, error) {
 			p.noteIndexes(sub.Root)
 		}
 	}
+	var names []string
+	for _, index := range p.plan.Indexes {
+		names = append(names, index.Name)
+	}
+	p.plan.IndexNames = strings.Join(slices.Sorted(slices.Values(names)), ", ")
 	plan := p.plan // a copy, so that the cache does not keep the planner
 	plan.Root, plan.Parameters, plan.Bytes = root, p.binder.Params, p.Env.Held()-mark
 	plan.NeedsLiterals, plan.HasRelative, plan.Labels = p.binder.NeedsLiterals, p.binder.HasRelative, p.binder.UsedLabels

@@ -10,11 +10,14 @@ import (
 
 // withKeys has a read of a virtual table look its rows up by the equalities among some conditions.
 // Clients query the catalogs with a correlated subquery for each column or index, and a scan for each
-// would take quadratic time. The caller still applies the conditions.
-func (p *planner) withKeys(node *logical.Function, where []*expr.Expr) *logical.Function {
+// would take quadratic time. The caller still applies the conditions. A costly column is computed only if it is read.
+func (p *planner) withKeys(node *logical.Function, where []*expr.Expr, read need) *logical.Function {
 	call := node.Calls[0]
 	if call.Table == nil {
 		return node
+	}
+	if cheaper := call.Table.WithoutLast; cheaper != nil && !read.has(node.IDs[len(call.Columns)-1]) {
+		call.Table = cheaper
 	}
 	isOwn := func(id int) bool { return slices.Contains(node.IDs, id) }
 	for _, condition := range where {

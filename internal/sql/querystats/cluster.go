@@ -27,9 +27,39 @@ var (
 	resetMethod      = transport.NewMethod[Reset, wire.Empty](184, "querystats.reset")
 )
 
-type statementsRequest struct{ Examples bool }
+type statementsRequest struct {
+	Examples, Plans bool
+	SamplesAMinute  int
+}
 
-func (r *statementsRequest) Wire(c *wire.Codec) { c.Bool(&r.Examples) }
+func (r *statementsRequest) Wire(c *wire.Codec) {
+	c.Bool(&r.Examples)
+	if c.Since(wire.V7, r.Plans || r.SamplesAMinute != 0) {
+		c.Bool(&r.Plans)
+		wire.Int(c, &r.SamplesAMinute)
+	}
+}
+
+// A Detail is what a reading has beside the counts.
+type Detail int
+
+// Each but the first is a field of Summary.
+const (
+	NoDetail Detail = iota
+	Examples
+	Plans
+	Samples
+)
+
+// requestFor leaves out what older nodes lack, until the cluster has been upgraded.
+func (s *Service) requestFor(ctx context.Context, detail Detail) (*statementsRequest, error) {
+	upgraded := s.plane.Version() >= wire.V7
+	if detail != Samples || !upgraded {
+		return &statementsRequest{Examples: detail == Examples, Plans: detail == Plans && upgraded}, nil
+	}
+	nodes, err := s.plane.Nodes(ctx)
+	return &statementsRequest{SamplesAMinute: max(clusterSamplesAMinute/max(len(nodes), 1), 2)}, err
+}
 
 type statementsReply struct {
 	Statements []Summary
@@ -77,7 +107,7 @@ type Service struct {
 // NewService returns a Service that answers the other nodes.
 func NewService(store *Store, plane *control.Plane, t *transport.Transport) *Service {
 	statementsMethod.Handle(t, func(_ context.Context, _ base.NodeID, r *statementsRequest) (*statementsReply, error) {
-		return store.readStatements(r.Examples), nil
+		return store.readStatements(*r), nil
 	})
 	tablesMethod.Handle(t, func(context.Context, base.NodeID, *wire.Empty) (*tablesReply, error) { return store.readTables(), nil })
 	resetMethod.Handle(t, func(_ context.Context, _ base.NodeID, r *Reset) (*wire.Empty, error) {
@@ -95,9 +125,13 @@ type Reading struct {
 }
 
 // Statements returns the cluster's counts of statements, and the live nodes that did not answer.
-func (s *Service) Statements(ctx context.Context, examples bool) (reading Reading, silent []base.NodeID, err error) {
+func (s *Service) Statements(ctx context.Context, detail Detail) (reading Reading, silent []base.NodeID, err error) {
+	request, err := s.requestFor(ctx, detail)
+	if err != nil {
+		return reading, nil, err
+	}
 	all := sums{byKey: map[Key]*Summary{}, capacity: 2 * s.capacity}
-	silent, err = askAll(ctx, s, statementsMethod, &statementsRequest{examples}, func(reply *statementsReply) {
+	silent, err = askAll(ctx, s, statementsMethod, request, func(reply *statementsReply) {
 		all.add(reply.Statements)
 		reading.Evictions += reply.Evictions
 		if since := time.UnixMicro(reply.Since); reading.Since.IsZero() || since.Before(reading.Since) {

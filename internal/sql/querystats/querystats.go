@@ -1,12 +1,13 @@
 // Package querystats counts the executions of each statement, and what they do to each table. It is
-// behind pg_stat_statements, pg_stat_user_tables and ledgerline.advice.
+// behind pg_stat_statements, pg_stat_user_tables, and ledgerline.statements, wait_history and advice.
 //
 // A gateway counts its own clients' statements, by user and fingerprint. Whoever reads asks every node, and adds up.
 // An entry also keeps an Example of its statement, so that the planner can try indexes on it.
 //
 // Invariants:
 //
-//   - Once a Ref has found its entry, Record allocates nothing, hashes nothing and waits for no lock.
+//   - Once a Ref has found its entry, Record allocates nothing, hashes nothing and waits for no lock,
+//     but for the first execution of a plan, and for the few that enter the history.
 //   - The entries stay within the bytes of their Store. Those that have lately taken the least time make room.
 //   - Nothing is stored. A node's counts end with its process.
 package querystats
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/base/stage"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
@@ -50,6 +52,8 @@ type Store struct {
 	evictions int64
 	since     time.Time // its start, or the last reset
 
+	history *history
+
 	tablesMu sync.RWMutex
 	tables   map[catalog.TableID]*tableEntry
 	pruneAt  int // the number of tables at which the dropped ones are next removed
@@ -57,7 +61,7 @@ type Store struct {
 
 // NewStore returns a Store that keeps so many bytes.
 func NewStore(bytes int) *Store {
-	return &Store{capacity: bytes, entries: map[Key]*entry{}, since: time.Now(), tables: map[catalog.TableID]*tableEntry{}}
+	return &Store{capacity: bytes, entries: map[Key]*entry{}, since: time.Now(), history: newHistory(), tables: map[catalog.TableID]*tableEntry{}}
 }
 
 type entry struct {
@@ -68,6 +72,7 @@ type entry struct {
 
 	gone    atomic.Bool // it has left the Store, and is only kept by Refs
 	example atomic.Pointer[example]
+	plans   [maxPlans]atomic.Pointer[planCounts] // changed under the Store's mutex
 
 	// The Store's mutex guards these.
 	key         Key
@@ -77,7 +82,13 @@ type entry struct {
 	scoredNanos int64   // the time that is in usage already
 }
 
-func (e *entry) bytes() int { return entryBytes + len(e.text) + e.example.Load().bytes() }
+func (e *entry) bytes() int {
+	bytes := entryBytes + len(e.text) + e.example.Load().bytes()
+	for i := range e.plans {
+		bytes += e.plans[i].Load().bytes()
+	}
+	return bytes
+}
 
 // A Statement is what an entry is made from.
 type Statement struct {
@@ -147,6 +158,9 @@ func (s *Store) remove(e *entry) {
 	delete(s.entries, e.key)
 	s.bytes, e.text = s.bytes-e.bytes(), ""
 	e.example.Store(nil)
+	for i := range e.plans {
+		e.plans[i].Store(nil)
+	}
 	e.gone.Store(true)
 }
 
@@ -166,7 +180,11 @@ func (s *Store) reset(r *Reset) {
 
 // An Execution is one run of a statement, up to its end or its suspension.
 type Execution struct {
+	Ended     time.Time
 	Took      time.Duration
+	Waits     *stage.Account
+	PID       int32
+	Indexes   string // the secondary ones that its plan reads
 	Rows      int64
 	Args      []datum.Datum
 	Resumed   bool // it goes on from a suspension, and is no new call
@@ -175,8 +193,9 @@ type Execution struct {
 
 // Record counts an execution, and empties the Tally of what it did to tables. Find must have been called.
 func (s *Store) Record(r *Ref, x Execution, tally *Tally) {
-	s.flush(tally, &r.tables)
 	e, nanos := r.entry, int64(x.Took)
+	s.flush(tally, &r.tables, e, &x)
+	s.history.offer(e, &x)
 	if x.Cancelled {
 		e.cancelledNanos.Add(nanos)
 		e.example.Load().sample(r.example, x.Args)
@@ -194,6 +213,7 @@ func (s *Store) Record(r *Ref, x Execution, tally *Tally) {
 	if x.Resumed {
 		return
 	}
+	s.countForPlan(e, &x)
 	for old := e.shortest.Load(); nanos < old && !e.shortest.CompareAndSwap(old, nanos); old = e.shortest.Load() {
 	}
 	if example := e.example.Load(); e.calls.Add(1)%sampleEvery == 0 || example.lacksSamples() {

@@ -39,7 +39,7 @@ func TestSumsOverNodes(t *testing.T) {
 		for _, took := range times {
 			run(s, ref, new(Tally), took*time.Second)
 		}
-		all.add(s.readStatements(true).Statements)
+		all.add(s.readStatements(statementsRequest{Examples: true}).Statements)
 	}
 	s := all.sorted()[0]
 	if got := fmt.Sprintln(s.Text, s.Calls, s.Rows, s.Total, s.Shortest, s.Longest, s.Deviation.Round(time.Millisecond), len(s.Example.Args)); got != "SELECT $1 8 8 40s 2s 9s 2s 5\n" {
@@ -86,7 +86,7 @@ func TestAFloodKeepsTheCostlyStatementAndTheBound(t *testing.T) {
 				run(s, costly, tally, time.Millisecond)
 				prepared[session] = append(prepared[session], ref)
 			}
-			s.readStatements(true)
+			s.readStatements(statementsRequest{Examples: true})
 		})
 	}
 	flood.Wait()
@@ -95,7 +95,7 @@ func TestAFloodKeepsTheCostlyStatementAndTheBound(t *testing.T) {
 	}
 	runtime.KeepAlive(prepared)
 	all := sums{byKey: map[Key]*Summary{}, capacity: 4 << 10}
-	all.add(s.readStatements(true).Statements)
+	all.add(s.readStatements(statementsRequest{Examples: true}).Statements)
 	if kept := all.sorted(); len(kept) != 1 || kept[0].Calls != 1+sessions*each {
 		t.Errorf("the sums have %d statements, the first with %d calls", len(kept), kept[0].Calls)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"ledgerline/internal/base/wire"
 )
@@ -24,6 +25,8 @@ type Summary struct {
 	TimeADay time.Duration
 
 	Example *Example // nil unless it was asked for, and there is one
+	Plans   []Plan   // likewise; the latest first
+	Samples []Sample // likewise
 }
 
 // Wire implements wire.Message.
@@ -37,6 +40,10 @@ func (s *Summary) Wire(c *wire.Codec) {
 		wire.Int(c, d)
 	}
 	wire.Optional(c, &s.Example)
+	if c.Since(wire.V7, len(s.Plans)+len(s.Samples) > 0) {
+		wire.Messages(c, &s.Plans)
+		wire.Messages(c, &s.Samples)
+	}
 }
 
 // Mean returns the nanoseconds of an average call.
@@ -65,6 +72,7 @@ func (s *Summary) Add(other *Summary) {
 	s.Calls, s.Rows, s.Total, s.Longest = s.Calls+other.Calls, s.Rows+other.Rows, plus(s.Total, other.Total), max(s.Longest, other.Longest)
 	s.TimeADay = plus(s.TimeADay, other.TimeADay)
 	s.setSquares(squares)
+	s.Plans, s.Samples = mergePlans(slices.Concat(s.Plans, other.Plans)), append(s.Samples, other.Samples...)
 }
 
 // plus stops at the longest Duration. That is 292 years, which the sessions of a large cluster can reach together.
@@ -72,7 +80,11 @@ func plus(a, b time.Duration) time.Duration { return a + min(b, math.MaxInt64-a)
 
 // Bytes estimates its memory.
 func (s *Summary) Bytes() int {
-	size := entryBytes + len(s.Text)
+	const planBytes, bucketBytes = 256, 32
+	size := entryBytes + len(s.Text) + len(s.Samples)*int(unsafe.Sizeof(Sample{}))
+	for _, p := range s.Plans {
+		size += planBytes + len(p.Indexes) + bucketBytes*len(p.Times)
+	}
 	if s.Example != nil {
 		size += exampleBytes + len(s.Example.Text) + 4*len(s.Example.Types)
 		for _, args := range s.Example.Args {
@@ -84,7 +96,7 @@ func (s *Summary) Bytes() int {
 
 // detached returns a copy that does not keep the message which s came in.
 func (s Summary) detached() *Summary {
-	s.Text = strings.Clone(s.Text)
+	s.Text, s.Plans = strings.Clone(s.Text), mergePlans(s.Plans)
 	if e := s.Example; e != nil {
 		s.Example = &Example{Text: strings.Clone(e.Text), Types: e.Types}
 		for _, args := range e.Args {
@@ -94,13 +106,14 @@ func (s Summary) detached() *Summary {
 	return &s
 }
 
-func (s *Store) readStatements(examples bool) *statementsReply {
+func (s *Store) readStatements(r statementsRequest) *statementsReply {
+	now := time.Now()
+	samples := s.history.read(now, r.SamplesAMinute)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	now := time.Now()
 	reply := &statementsReply{Statements: make([]Summary, 0, len(s.entries)), Evictions: s.evictions, Since: s.since.UnixMicro()}
 	for _, e := range s.entries {
-		summary := Summary{Key: e.key, Text: e.text, Calls: e.calls.Load(), Rows: e.rows.Load(), Total: time.Duration(e.nanos.Load())}
+		summary := Summary{Key: e.key, Text: e.text, Calls: e.calls.Load(), Rows: e.rows.Load(), Total: time.Duration(e.nanos.Load()), Samples: samples[e]}
 		if summary.Calls > 0 {
 			summary.Shortest, summary.Longest = time.Duration(e.shortest.Load()), time.Duration(e.longest.Load())
 		}
@@ -108,7 +121,10 @@ func (s *Store) readStatements(examples bool) *statementsReply {
 		// A statement that has just run for the first time must not count as one that runs all day.
 		watched := max(now.Sub(e.added), min(now.Sub(s.since), time.Hour), time.Minute)
 		summary.TimeADay = time.Duration(float64(int64(summary.Total)+e.cancelledNanos.Load()) * 24 / watched.Hours())
-		if examples {
+		if r.Plans {
+			summary.Plans = e.readPlans(s.history.origin)
+		}
+		if r.Examples {
 			summary.Example = e.example.Load().read()
 		}
 		reply.Statements = append(reply.Statements, summary)

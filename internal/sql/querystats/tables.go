@@ -2,9 +2,13 @@ package querystats
 
 import (
 	"maps"
+	"strings"
 	"sync/atomic"
+	"time"
 
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/syntax"
 )
 
 // A Counter is one of the counts of a table.
@@ -58,15 +62,49 @@ type tableEntry struct {
 	counts [counters]atomic.Int64
 	id     catalog.TableID
 	gone   atomic.Bool
+
+	scanner atomic.Pointer[entry] // see Scanner
+	scanned atomic.Int64          // when, since the history's origin
+}
+
+// A statement counts as a Scanner if it reads minScanned rows in sequence, and scanFactor times as many as it returns or writes.
+const minScanned, scanFactor = 1000, 10
+
+// A Scanner is the last statement that has scanned a table for a few of its rows.
+type Scanner struct {
+	Table catalog.TableID
+	Text  string
+}
+
+// Wire implements wire.Message.
+func (s *Scanner) Wire(c *wire.Codec) {
+	wire.Uint(c, &s.Table)
+	c.String(&s.Text)
+}
+
+// Scanners returns those that have ended since some time, each on one short line.
+func (s *Store) Scanners(since time.Time) (scanners []Scanner) {
+	const maxScanners, maxBytes = 32, 300
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.tablesMu.RLock()
+	defer s.tablesMu.RUnlock()
+	for id, t := range s.tables {
+		if e := t.scanner.Load(); e != nil && e.text != "" && t.scanned.Load() >= int64(since.Sub(s.history.origin)) && len(scanners) < maxScanners {
+			scanners = append(scanners, Scanner{id, syntax.Clip(strings.Join(strings.Fields(e.text), " "), maxBytes)})
+		}
+	}
+	return scanners
 }
 
 // tableRefs are the entries of a statement's tables, in the order in which it last met them.
 type tableRefs []*tableEntry
 
 // Abandon counts what a statement that has failed did to tables, as PostgreSQL does.
-func (s *Store) Abandon(r *Ref, tally *Tally) { s.flush(tally, &r.tables) }
+func (s *Store) Abandon(r *Ref, tally *Tally) { s.flush(tally, &r.tables, nil, nil) }
 
-func (s *Store) flush(tally *Tally, refs *tableRefs) {
+// flush is given the statement and its execution, unless that has failed.
+func (s *Store) flush(tally *Tally, refs *tableRefs, statement *entry, x *Execution) {
 	for i := range tally.tables {
 		t := &tally.tables[i]
 		if i == len(*refs) {
@@ -76,6 +114,10 @@ func (s *Store) flush(tally *Tally, refs *tableRefs) {
 		if e == nil || e.id != t.Table || e.gone.Load() {
 			e = s.table(t.Table, tally.Schema)
 			(*refs)[i] = e
+		}
+		if statement != nil && t.Counts[SeqRows] >= max(minScanned, scanFactor*x.Rows) {
+			e.scanner.Store(statement)
+			e.scanned.Store(int64(x.Ended.Sub(s.history.origin)))
 		}
 		for counter, n := range t.Counts {
 			if n != 0 {

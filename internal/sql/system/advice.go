@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/advisor"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/stats"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -31,7 +32,7 @@ func (c Cluster) adviceView(system *plan.System) *plan.Source {
 }
 
 func (c Cluster) advise(env *expr.Env, system *plan.System) ([]advisor.Advice, error) {
-	reading, err := c.statements(env, true)
+	reading, err := c.statements(env, querystats.Examples)
 	if err != nil {
 		return nil, err
 	}

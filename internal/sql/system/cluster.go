@@ -14,11 +14,22 @@ import (
 	"ledgerline/internal/value/expr"
 )
 
+// nodesView asks every node only if the column slow is read. The others need no more than etcd, and are read most when a node hangs.
 func (c Cluster) nodesView() *plan.Source {
+	view := c.nodesWith(c.slowNodes)
+	view.WithoutLast = c.nodesWith(func(*expr.Env) (map[base.NodeID]string, error) { return nil, nil })
+	return view
+}
+
+func (c Cluster) nodesWith(slowNodes func(*expr.Env) (map[base.NodeID]string, error)) *plan.Source {
 	return &plan.Source{
 		Name:    "ledgerline.nodes",
-		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int, etcd bool, binary_version int, cluster_version int"),
+		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int, etcd bool, binary_version int, cluster_version int, slow text"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
+			slow, err := slowNodes(env)
+			if err != nil {
+				return nil, err
+			}
 			nodes, err := c.Plane.Nodes(env.Context)
 			if err != nil {
 				return nil, err
@@ -54,7 +65,7 @@ func (c Cluster) nodesView() *plan.Source {
 				rows = append(rows, row{
 					integer(node.ID), text(node.Address), text(node.Zone), datum.NewBool(node.Live), version, expires,
 					text(state), integer(status.Replicas), integer(status.Moving), datum.NewBool(votes),
-					integer(int(node.Version)), integer(int(c.Plane.Version())),
+					integer(int(node.Version)), integer(int(c.Plane.Version())), orNull(slow[node.ID], text),
 				})
 			}
 			return rows, nil

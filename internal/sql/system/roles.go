@@ -21,7 +21,7 @@ var openToAll = []string{
 	"pg_current_xact_id", "txid_current", "pg_current_wal_lsn", "pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn", "pg_last_xact_replay_timestamp",
 	"pg_create_logical_replication_slot", "pg_drop_replication_slot", // these check for REPLICATION
 	"set_limit", "show_limit", "get_current_ts_config",
-	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of", "ledgerline.timestamp_at",
+	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of", "ledgerline.timestamp_at", "ledgerline.statements", "ledgerline.wait_history",
 }
 
 // rules says which of a System's views and functions are for superusers only.

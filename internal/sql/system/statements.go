@@ -3,6 +3,7 @@ package system
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"ledgerline/internal/base"
@@ -33,8 +34,8 @@ func warnOfSilent(env *expr.Env, silent []base.NodeID) {
 	}
 }
 
-func (c Cluster) statements(env *expr.Env, examples bool) (querystats.Reading, error) {
-	reading, silent, err := c.Queries.Statements(env.Context, examples)
+func (c Cluster) statements(env *expr.Env, detail querystats.Detail) (querystats.Reading, error) {
+	reading, silent, err := c.Queries.Statements(env.Context, detail)
 	warnOfSilent(env, silent)
 	for i := 0; i < len(reading.Statements) && err == nil; i++ {
 		err = env.Reserve(reading.Statements[i].Bytes())
@@ -42,7 +43,20 @@ func (c Cluster) statements(env *expr.Env, examples bool) (querystats.Reading, e
 	return reading, err
 }
 
-// statementsView shows a user that is no superuser only its own statements.
+// visibleStatements gives a user that is no superuser only its own.
+func (c Cluster) visibleStatements(env *expr.Env, detail querystats.Detail) ([]*querystats.Summary, error) {
+	if err := sessionOf(env).User().CheckExists(schemaOf(env)); err != nil {
+		return nil, err
+	}
+	reader := sessionOf(env).User().Role(schemaOf(env))
+	reading, err := c.statements(env, detail)
+	return slices.DeleteFunc(reading.Statements, func(s *querystats.Summary) bool { return !reader.Superuser && s.Role != reader.ID }), err
+}
+
+func userOf(s *querystats.Summary) datum.Datum {
+	return integer(cmp.Or(s.Role, pgcatalog.AdministratorOID))
+}
+
 func (c Cluster) statementsView() *plan.Source {
 	return &plan.Source{
 		Name: "pg_stat_statements", Columns: statementColumns,
@@ -52,17 +66,10 @@ func (c Cluster) statementsView() *plan.Source {
 				zeros[i], _ = datum.ParseText(column.Type, "0", nil)
 			}
 			ms := func(d time.Duration) datum.Datum { return datum.NewFloat(float64(d) / 1e6) }
-			if err := sessionOf(env).User().CheckExists(schemaOf(env)); err != nil {
-				return nil, err
-			}
-			reader := sessionOf(env).User().Role(schemaOf(env))
-			reading, err := c.statements(env, false)
-			for _, s := range reading.Statements {
-				if !reader.Superuser && s.Role != reader.ID {
-					continue
-				}
+			statements, err := c.visibleStatements(env, querystats.NoDetail)
+			for _, s := range statements {
 				r := append(make(row, 0, len(zeros)),
-					integer(cmp.Or(s.Role, pgcatalog.AdministratorOID)), integer(int64(catalog.MainDatabase)), datum.NewBool(true), integer(s.ID), text(s.Text),
+					userOf(s), integer(int64(catalog.MainDatabase)), datum.NewBool(true), integer(s.ID), text(s.Text),
 					integer(0), ms(0), ms(0), ms(0), ms(0), ms(0),
 					integer(s.Calls), ms(s.Total), ms(s.Shortest), ms(s.Longest), datum.NewFloat(s.Mean()/1e6), ms(s.Deviation), integer(s.Rows))
 				if s.Calls > 0 { // or it has only ever been cancelled
@@ -78,7 +85,7 @@ func (c Cluster) statementsInfoView() *plan.Source {
 	return &plan.Source{
 		Name: "pg_stat_statements_info", Columns: columns("dealloc bigint, stats_reset timestamptz"),
 		Rows: func(env *expr.Env, _ row) ([]row, error) {
-			reading, err := c.statements(env, false)
+			reading, err := c.statements(env, querystats.NoDetail)
 			return []row{{integer(reading.Evictions), datum.NewTimestamp(reading.Since)}}, err
 		},
 	}

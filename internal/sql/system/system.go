@@ -100,7 +100,8 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 	between := c.definitionsBetween(system)
 	system.Sets[between.Name] = between
 	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors, pgPreparedStatements,
-		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.vitalsView(), c.findingsView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
+		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.vitalsView(), c.findingsView(), c.historyView(), c.statementsView(), c.statementsInfoView(),
+		c.statementTimesView(), c.waitHistoryView(), c.adviceView(system))
 	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.transactionIDFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		noteEffects(f)
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/vitals"
 	"ledgerline/internal/table/codec"
@@ -15,21 +16,21 @@ import (
 
 // vitalsView has each live node's recent figures. Those of a silent node are NULL.
 func (c Cluster) vitalsView() *plan.Source {
-	header := columns(`node int, slow text, statements_per_second bigint, read_p99_ms float, write_p99_ms float,
+	header := columns(`node int, suspected text, statements_per_second bigint, read_p99_ms float, write_p99_ms float,
 		stalled float, longest_stall_ms float, sync_p90_ms float`)
 	return &plan.Source{
 		Name: "ledgerline.vitals", Columns: header,
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			survey, err := c.Vitals.Survey(env.Context)
-			slow := map[base.NodeID]string{}
+			suspected := map[base.NodeID]string{}
 			for _, fault := range slices.Backward(survey.Faults()) {
-				slow[fault.Node] = string(fault.Kind)
+				suspected[fault.Node] = string(fault.Kind)
 			}
 			ms := func(d time.Duration) datum.Datum {
 				return orNull(d, func(d time.Duration) datum.Datum { return rounded(1000*d.Seconds(), 2) })
 			}
 			for _, a := range survey {
-				r := row{integer(a.Node), orNull(slow[a.Node], text)}
+				r := row{integer(a.Node), orNull(suspected[a.Node], text)}
 				if a.Report != nil {
 					r = append(r, integer(a.Statements), ms(a.ReadP99), ms(a.WriteP99), rounded(a.Stalls.Share(), 2), ms(a.Stalls.Longest), ms(a.SyncP90))
 				}
@@ -38,6 +39,18 @@ func (c Cluster) vitalsView() *plan.Source {
 			return rows, err
 		},
 	}
+}
+
+// slowNodes says what is wrong with each node that makes the cluster degraded.
+func (c Cluster) slowNodes(env *expr.Env) (map[base.NodeID]string, error) {
+	survey, err := c.Vitals.Survey(env.Context)
+	slow := map[base.NodeID]string{}
+	for _, fault := range slices.Backward(survey.Faults()) {
+		if fault.Degrades {
+			slow[fault.Node] = fault.What
+		}
+	}
+	return slow, err
 }
 
 // findingsView names the likely causes of slowness.
@@ -65,6 +78,12 @@ func namesIn(env *expr.Env) vitals.Names {
 				return label(env, table.FullName()).Text()
 			}
 			return ""
+		},
+		Table: func(id base.IndexID) catalog.TableID {
+			if table, _ := schemaOf(env).IndexOfLock(id); table != nil {
+				return table.ID
+			}
+			return 0
 		},
 		Key: func(key shardapi.Key) string {
 			table, index := schemaOf(env).IndexOfLock(key.Index)

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/stage"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/activity"
@@ -98,6 +99,7 @@ func (s *Session) Lock(ctx context.Context, l Lock, patience Patience) error {
 			return nil
 		}
 	}
+	defer stage.NamedLock.Begin(ctx).End()
 	before := s.Savepoint()
 	err := s.acquire(ctx, l, patience)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/schema/catalog"
 )
 
 const (
@@ -19,11 +20,14 @@ const (
 	minStallShare, minStalls      = 0.05, 3
 	minSync, minSyncs             = 20 * time.Millisecond, 10
 	minShardReads, minShardWrites = 2000, 500
+	// minDiscards is the entries a second that scans of an index must discard, on all nodes together.
+	minDiscards = 20_000
 	// minSilence is the shortest single stall, or sync, that is reported.
 	minSilence = time.Second
 
 	// Stalls are beyond doubt if they go on, and take graveShare of the time, and graveFactor times the others' share.
-	graveShare, graveFactor, graveSinceLast = 0.3, 10, 5 * time.Second
+	// So is a slow disk if half of its syncs take graveFactor times the others' p90.
+	graveShare, graveFactor, graveSinceLast = 0.15, 10, 5 * time.Second
 )
 
 // A Kind is a kind of cause.
@@ -51,10 +55,11 @@ type Finding struct {
 	Degrades bool
 }
 
-// Names tells what the schema calls an index and a key. Each function returns "" for an index that is unknown.
+// Names tells what the schema calls an index and a key. Each function returns a zero value for an index that is unknown.
 type Names struct {
 	Index func(base.IndexID) string
 	Key   func(shardapi.Key) string
+	Table func(base.IndexID) catalog.TableID
 }
 
 // Findings returns the faults of nodes, and then what the traffic does.
@@ -87,12 +92,13 @@ func (s Survey) Faults() (findings []Finding) {
 	usualShare, usualSync := medianOfOthers(shares), medianOfOthers(syncs)
 	for _, a := range s {
 		if f := a.slowness(usualShare, usualSync); f.Kind != "" {
+			f.Degrades = f.Degrades && len(s) > 1 // a lone node has no other to be compared with, or to take its work
 			f.Node, f.What = a.Node, fmt.Sprintf("node %d %s.", a.Node, f.What)
 			findings = append(findings, f)
 		}
 		if a.Report != nil {
 			for _, peer := range a.CutLinks {
-				findings = append(findings, Finding{Kind: CutLink, Node: a.Node, Remedy: "Check the network and the firewalls between them.",
+				findings = append(findings, Finding{Kind: CutLink, Node: a.Node, Degrades: true, Remedy: "Check the network and the firewalls between them.",
 					What: fmt.Sprintf("node %d has no link to node %d, and goes through another node.", a.Node, peer)})
 			}
 		}
@@ -107,7 +113,7 @@ func (a Answer) slowness(usualShare float64, usualSync time.Duration) Finding {
 		checkDisk    = "Look for another user of that disk, a limit on its operations, or a failing device. Drain the node if that goes on."
 	)
 	if a.Report == nil {
-		return Finding{Kind: Silent, What: "has not answered", Remedy: "It may be stopped, or cut off."}
+		return Finding{Kind: Silent, Degrades: true, What: "has not answered", Remedy: "It may be stopped, or cut off."}
 	}
 	stalls, share := a.Stalls, a.Stalls.Share()
 	switch {
@@ -116,7 +122,7 @@ func (a Answer) slowness(usualShare float64, usualSync time.Duration) Finding {
 			What: fmt.Sprintf("stalls: it did not run for about %.0f%% of the last %v, up to %v at a time, against %.0f%% on other nodes",
 				100*share, stallWindow, brief(stalls.Longest), 100*usualShare)}
 	case a.Syncs >= minSyncs && a.SyncP90 >= max(minSync, outlierFactor*usualSync):
-		return Finding{Kind: SlowDisk, Remedy: checkDisk,
+		return Finding{Kind: SlowDisk, Remedy: checkDisk, Degrades: usualSync > 0 && a.SyncP50 >= max(minSync, graveFactor*usualSync),
 			What: fmt.Sprintf("has a slow disk: one sync in ten takes %v, against %v on other nodes", brief(a.SyncP90), brief(usualSync))}
 	case stalls.Longest >= minSilence:
 		return Finding{Kind: Silent, Remedy: checkMachine, What: fmt.Sprintf("was silent for %v within the last %v", brief(stalls.Longest), stallWindow)}
@@ -209,11 +215,29 @@ func (s Survey) scans(names Names) (findings []Finding) {
 		}
 	}
 	for _, k := range shard.Top(sums, shard.FastestFirst) {
-		if name := names.Index(k.Index); name != "" {
-			findings = append(findings, Finding{Kind: Scans,
-				What:   fmt.Sprintf("queries scan %s rows a second of %s that they do not return: one may lack an index.", count(k.Rate), name),
-				Remedy: "SELECT statement, queries FROM ledgerline.advice names the query and its index."})
+		if name := names.Index(k.Index); name != "" && k.Rate >= minDiscards {
+			what := fmt.Sprintf("queries scan %s rows a second of %s that they do not return: one may lack an index.", count(k.Rate), name)
+			if query := s.scannerOf(names.Table(k.Index)); query != "" {
+				what += " One of them is: " + query
+			}
+			findings = append(findings, Finding{Kind: Scans, What: what, Remedy: "SELECT statement, queries FROM ledgerline.advice names the query and its index."})
 		}
 	}
 	return findings
+}
+
+// scannerOf returns the statement that most nodes have last seen scan a table, or "".
+func (s Survey) scannerOf(table catalog.TableID) (commonest string) {
+	nodes := map[string]int{}
+	for _, a := range s.answered() {
+		for _, scanner := range a.Scanners {
+			if scanner.Table == table {
+				nodes[scanner.Text]++
+				if nodes[scanner.Text] > nodes[commonest] {
+					commonest = scanner.Text
+				}
+			}
+		}
+	}
+	return commonest
 }

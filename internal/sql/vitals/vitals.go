@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/latency"
+	"ledgerline/internal/sql/querystats"
 )
 
 const (
@@ -35,10 +36,12 @@ type Report struct {
 	Stalls            Stalls
 	// Syncs counts those of the Raft log. A single pause of the node lengthens only one, and so not SyncP90.
 	Syncs            int
-	SyncP90, Syncing time.Duration // the latter is of the sync in progress
+	SyncP50, SyncP90 time.Duration
+	Syncing          time.Duration // of the sync in progress
 	JudgedSlow       bool          // by its peers
 	CutLinks         []base.NodeID
 	Traffic          shard.Traffic
+	Scanners         []querystats.Scanner
 }
 
 // Wire implements wire.Message.
@@ -51,11 +54,13 @@ func (r *Report) Wire(c *wire.Codec) {
 	wire.Int(c, &r.Stalls.Longest)
 	wire.Int(c, &r.Stalls.SinceLast)
 	wire.Int(c, &r.Syncs)
+	wire.Int(c, &r.SyncP50)
 	wire.Int(c, &r.SyncP90)
 	wire.Int(c, &r.Syncing)
 	c.Bool(&r.JudgedSlow)
 	wire.Slice(c, &r.CutLinks, wire.Uint[base.NodeID])
 	r.Traffic.Wire(c)
+	wire.Messages(c, &r.Scanners)
 }
 
 // A Service measures a node, and asks the others.
@@ -64,6 +69,7 @@ type Service struct {
 	Transport     *transport.Transport
 	Shards        *shard.Host
 	Replicas      *replica.Host
+	Queries       *querystats.Store
 	Reads, Writes *latency.History // of statements
 
 	stalls stallMeter
@@ -83,8 +89,8 @@ func (s *Service) report() *Report {
 	reads, writes, syncs := s.Reads.Recent(now, window), s.Writes.Recent(now, window), syncHistory.Recent(now, window)
 	return &Report{
 		Statements: int(float64(reads.Count()+writes.Count()) / window.Seconds()), ReadP99: reads.Quantile(0.99), WriteP99: writes.Quantile(0.99),
-		Stalls: s.stalls.read(now), Syncs: int(syncs.Count()), SyncP90: syncs.Quantile(0.9), Syncing: syncing,
-		JudgedSlow: s.Transport.Slow(), CutLinks: s.Transport.CutLinks(), Traffic: s.Shards.Traffic(),
+		Stalls: s.stalls.read(now), Syncs: int(syncs.Count()), SyncP50: syncs.Quantile(0.5), SyncP90: syncs.Quantile(0.9), Syncing: syncing,
+		JudgedSlow: s.Transport.Slow(), CutLinks: s.Transport.CutLinks(), Traffic: s.Shards.Traffic(), Scanners: s.Queries.Scanners(now.Add(-window)),
 	}
 }
 

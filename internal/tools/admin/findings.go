@@ -31,7 +31,7 @@ type Finding struct {
 // Vitals is a row of ledgerline.vitals, with zeros for NULL.
 type Vitals struct {
 	Node       int64   `json:"node"`
-	Slow       string  `json:"slow"`
+	Suspected  string  `json:"suspected"`
 	Statements int64   `json:"statements_per_second"`
 	ReadP99    float64 `json:"read_p99_ms"`
 	WriteP99   float64 `json:"write_p99_ms"`
@@ -41,7 +41,7 @@ type Vitals struct {
 
 const (
 	findingsQuery = "SELECT kind, node, shard, what, remedy, degrades FROM ledgerline.findings"
-	vitalsQuery   = `SELECT node, coalesce(slow, ''), coalesce(statements_per_second, 0), coalesce(read_p99_ms, 0), coalesce(write_p99_ms, 0),
+	vitalsQuery   = `SELECT node, coalesce(suspected, ''), coalesce(statements_per_second, 0), coalesce(read_p99_ms, 0), coalesce(write_p99_ms, 0),
 		coalesce(stalled, 0), coalesce(sync_p90_ms, 0) FROM ledgerline.vitals ORDER BY node`
 )
 
@@ -65,10 +65,12 @@ func readIfPossible[Row any](ctx context.Context, nodes []nodehttp.Node, sql str
 	return rows
 }
 
-// judgeFindings makes problems of the findings that are beyond doubt.
+// judgeFindings makes problems of the findings that are beyond doubt, unless a node's own report or its silence has told the same.
 func (s *survey) judgeFindings() {
 	for _, f := range s.Findings {
-		if f.Degrades {
+		i := slices.IndexFunc(s.Nodes, func(n Node) bool { return f.Node != nil && n.ID == *f.Node })
+		told := i >= 0 && (!s.Nodes[i].Live || s.Nodes[i].State == "removed" || f.Kind == "cut link" && len(s.reports[s.Nodes[i].Address].CutLinks) > 0)
+		if f.Degrades && !told {
 			s.note(Degraded, f.What, f.Remedy)
 		}
 	}
@@ -79,7 +81,7 @@ func (s Status) printVitals(w io.Writer) {
 	shown := slices.Clone(s.Vitals)
 	if len(shown) > maxPrintedVitals {
 		slices.SortFunc(shown, func(a, b Vitals) int {
-			return cmp.Or(cmp.Compare(b.Slow, a.Slow), cmp.Compare(max(b.ReadP99, b.WriteP99), max(a.ReadP99, a.WriteP99)))
+			return cmp.Or(cmp.Compare(b.Suspected, a.Suspected), cmp.Compare(max(b.ReadP99, b.WriteP99), max(a.ReadP99, a.WriteP99)))
 		})
 		shown = shown[:maxPrintedVitals]
 	}
@@ -89,17 +91,17 @@ func (s Status) printVitals(w io.Writer) {
 		}
 		return fmt.Sprintf("%.1f ms", figure)
 	}
-	printTable(w, "NODE\tSTATEMENTS/S\tREAD P99\tWRITE P99\tSTALLED\tSYNC P90\tSLOW", shown, func(v Vitals) []any {
-		return []any{v.Node, v.Statements, ms(v.ReadP99), ms(v.WriteP99), fmt.Sprintf("%.0f%%", 100*v.Stalled), ms(v.SyncP90), cmp.Or(v.Slow, "-")}
+	printTable(w, "NODE\tSTATEMENTS/S\tREAD P99\tWRITE P99\tSTALLED\tSYNC P90\tSUSPECTED", shown, func(v Vitals) []any {
+		return []any{v.Node, v.Statements, ms(v.ReadP99), ms(v.WriteP99), fmt.Sprintf("%.0f%%", 100*v.Stalled), ms(v.SyncP90), cmp.Or(v.Suspected, "-")}
 	})
 	if len(shown) < len(s.Vitals) {
 		fmt.Fprintf(w, "These are the slowest of the %d nodes in ledgerline.vitals.\n", len(s.Vitals))
 	}
 }
 
-// printFindings leaves out those that are problems too, as a cut link always is.
+// printFindings leaves out those that are problems too.
 func (s Status) printFindings(w io.Writer) {
-	findings := slices.DeleteFunc(slices.Clone(s.Findings), func(f Finding) bool { return f.Degrades || f.Kind == "cut link" })
+	findings := slices.DeleteFunc(slices.Clone(s.Findings), func(f Finding) bool { return f.Degrades })
 	if len(findings) > 0 {
 		fmt.Fprintln(w, "\nThese may slow it down:")
 	}

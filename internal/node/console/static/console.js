@@ -4,7 +4,7 @@ import {card} from './card.js';
 import {isBuild} from './change.js';
 import {latencyChart} from './chart.js';
 import {bytes, cells, count, duration, h, largest, legend, meter, milliseconds, pill, sum, table, update} from './dom.js';
-import {findings, isDegraded, vitals} from './findings.js';
+import {faultOf, findings, isDegraded, vitals} from './findings.js';
 import {followJobs, jobCards, press, recentJobs, redrawing, refusalNotice} from './jobs.js';
 import {current, page, poll, problem, serves, spans, state} from './state.js';
 import {statementsPage} from './statements.js';
@@ -87,7 +87,8 @@ function indexes() {
 
 function nodes() {
   const led = current('shards') && Map.groupBy(current('shards'), shard => shard.leader);
-  const condition = node => !node.live ? pill('bad', node.state === 'active' ? 'down' : node.state) : node.state === 'active' ? pill('good', 'live') : pill('warn', node.state);
+  const condition = node => !node.live ? pill('bad', node.state === 'active' ? 'down' : node.state)
+    : node.state !== 'active' ? pill('warn', node.state) : faultOf(node) ? pill('warn', `slow: ${faultOf(node).kind}`) : pill('good', 'live');
   return card('nodes', 'Nodes', null, all => table(members().sort((a, b) => a.live - b.live), [
     ['Node', node => h('b', String(node.id))], ['Address', node => [h('code', node.address), node.etcd && h('small', 'etcd')]],
     ...all.some(node => node.zone) ? [['Zone', node => node.zone]] : [],

@@ -15,13 +15,20 @@ function advice() {
   ]) : h('p.empty', 'No index needs to be created or dropped.'));
 }
 
+// median is that of the latest plan, beside that of the one before if the indexes have changed.
+function median(row) {
+  const using = indexes => indexes ? `with ${indexes}` : 'with no index';
+  return [h('span', {title: using(row.indexes)}, milliseconds(row.latest_p50_ms)),
+    row.former_p50_ms != null && h('p.hint.former', {title: using(row.former_indexes)}, `was ${milliseconds(row.former_p50_ms)}`)];
+}
+
 function statements() {
   const advised = statement => (current('advice') ?? []).filter(row => row.action === 'create' && row.queryids.includes(statement.queryid));
   return card('statements', ['Costliest statements', h('small', 'of the nodes that answer, since they started')], null, rows => rows.length ? table(rows, [
     ['Statement', row => [h('code.query', row.query), advised(row).map(({statement}) => h('p.advised', pill('good', 'needs'), h('code.whole', statement)))]],
     ['User', row => row.rolname ?? '–'], ['>Calls', row => count(row.calls)], ['>Rows a call', row => count(row.rows / row.calls)],
-    ['>Mean', row => milliseconds(row.mean_exec_time)], ['>Longest', row => milliseconds(row.max_exec_time)],
-    ['>Total', row => [duration(row.total_exec_time / 1000), meter(row.total_exec_time / largest(rows, row => row.total_exec_time))]],
+    ['>Median', median], ['>p99', row => milliseconds(row.p99_ms)], ['>Longest', row => milliseconds(row.max_ms)],
+    ['>Total', row => [duration(row.total_ms / 1000), meter(row.total_ms / largest(rows, row => row.total_ms))]],
   ]) : h('p.empty', 'No statement has run yet.'));
 }
 
