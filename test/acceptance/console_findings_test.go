@@ -5,8 +5,10 @@ package acceptance
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -50,4 +52,36 @@ func TestTheConsoleNamesACauseAndKeepsAnOldFailure(t *testing.T) {
 		window.labels = chart.latencyChart({points: [], marks, now: 100, span: 100, width: 1000}).querySelectorAll('.mark text').length;
 	})`))
 	b.holds("!!window.overrun?.includes('100%120 of 120 rows') && window.labels === 1")
+}
+
+func TestTheConsoleMarksASlowNodeAndShowsWhatAnIndexChanged(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Secure: true, Faults: []string{"replica.long-election-timeout"}})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT i, i FROM generate_series(1, 1000) i")
+	const query = "SELECT pg_sleep($1) FROM t WHERE n = $2"
+	conn.Rows(query, 1.0, 7)
+	conn.Do("CREATE INDEX by_n ON t (n)")
+	conn.Rows(query, 0.0, 7)
+
+	b := openConsole(t, c, c.Node(1))
+	c.Node(1).SetFault("cut-link/3", true)
+	b.shows("#nodes", "slow: cut link")
+	b.shows("nav", "Degraded")
+	c.Node(1).SetFault("cut-link/3", false)
+
+	testcluster.Eventually(t, "the mark of a node that stops in bursts", func() error {
+		c.Node(2).Pause()
+		time.Sleep(2 * time.Second)
+		c.Node(2).Resume()
+		if text := evaluate[string](b, "document.querySelector('#vitals').textContent"); !regexp.MustCompile("2 (silent|stalling) node").MatchString(text) {
+			return fmt.Errorf("the page says: %s", text)
+		}
+		return nil
+	})
+
+	b.run(chromedp.Click(chromedp.CSS(`nav a[href="#/statements"]`)))
+	b.holds(`/^was [\d.]+ (s|ms)$/.test(document.querySelector('#statements [title="with by_n"] + [title="with no index"]')?.textContent)`)
+	b.fits()
+	b.photograph("before-and-after")
 }

@@ -27,7 +27,7 @@ func find(s *Store, id int64, text string) *Ref {
 func run(s *Store, ref *Ref, tally *Tally, took time.Duration) {
 	tally.Add(orders, IndexScans, 1)
 	tally.Add(orders, IndexRows, 1)
-	s.Record(ref, Execution{Took: took, Rows: 1, Args: args}, tally)
+	s.Record(ref, Execution{Ended: s.history.origin, Took: took, Rows: 1, Args: args}, tally)
 }
 
 func TestSumsOverNodes(t *testing.T) {

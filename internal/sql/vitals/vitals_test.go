@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/schema/catalog"
 )
 
 const ms = time.Millisecond
@@ -46,6 +47,7 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	key := shardapi.Key{Shard: 7, Index: 1}
 	names := Names{Index: func(base.IndexID) string { return "t" }, Key: func(shardapi.Key) string { return "k" }}
+	names.Table = func(base.IndexID) catalog.TableID { return 1 }
 	stall := func(stopped, period time.Duration) func(*Answer) {
 		return func(a *Answer) { a.Stalls, a.SyncP90, a.JudgedSlow = stalled(random, stopped, period), stopped, true }
 	}
@@ -53,23 +55,25 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 		all, one func(*Answer)
 		want     []string
 	}{
-		"nothing":        {},
-		"a CPU quota":    {one: stall(80*ms, 100*ms), want: []string{"stalling node 7 true"}},
-		"short bursts":   {one: stall(400*ms, 3*time.Second), want: []string{"stalling node 7 false"}},
-		"long bursts":    {one: stall(2*time.Second, 4*time.Second), want: []string{"stalling node 7 true"}},
-		"all starved":    {all: func(a *Answer) { a.Stalls = stalled(random, 80*ms, 100*ms) }},
-		"one pause":      {one: func(a *Answer) { a.Stalls = Stalls{1, 20 * time.Second, 20 * time.Second, 0} }, want: []string{"silent node 7 false"}},
-		"past stalls":    {one: func(a *Answer) { a.Stalls = Stalls{9, 20 * time.Second, ms, graveSinceLast} }, want: []string{"stalling node 7 false"}},
-		"no answer":      {one: func(a *Answer) { a.Report = nil }, want: []string{"silent node 7 false"}},
-		"a slow disk":    {one: func(a *Answer) { a.SyncP90, a.JudgedSlow = 90*ms, true }, want: []string{"slow disk 7 false"}},
-		"all slow disks": {all: func(a *Answer) { a.SyncP90 = 90 * ms }},
-		"a hung disk":    {one: func(a *Answer) { a.Syncs, a.Syncing = 0, time.Minute }, want: []string{"slow disk 7 false"}},
-		"a slow network": {one: func(a *Answer) { a.JudgedSlow = true }, want: []string{"slow node 7 false"}},
-		"a cut link":     {one: func(a *Answer) { a.CutLinks = []base.NodeID{9} }, want: []string{"cut link 7 false"}},
+		"nothing":          {},
+		"a CPU quota":      {one: stall(80*ms, 100*ms), want: []string{"stalling node 7 true"}},
+		"short bursts":     {one: stall(400*ms, 3*time.Second), want: []string{"stalling node 7 false"}},
+		"long bursts":      {one: stall(2*time.Second, 4*time.Second), want: []string{"stalling node 7 true"}},
+		"all starved":      {all: func(a *Answer) { a.Stalls = stalled(random, 80*ms, 100*ms) }},
+		"one pause":        {one: func(a *Answer) { a.Stalls = Stalls{1, 20 * time.Second, 20 * time.Second, 0} }, want: []string{"silent node 7 false"}},
+		"past stalls":      {one: func(a *Answer) { a.Stalls = Stalls{9, 20 * time.Second, ms, graveSinceLast} }, want: []string{"stalling node 7 false"}},
+		"no answer":        {one: func(a *Answer) { a.Report = nil }, want: []string{"silent node 7 true"}},
+		"a slow disk":      {one: func(a *Answer) { a.SyncP50, a.SyncP90 = 200*ms, 300*ms }, want: []string{"slow disk 7 true"}},
+		"a few slow syncs": {one: func(a *Answer) { a.SyncP90, a.JudgedSlow = 90*ms, true }, want: []string{"slow disk 7 false"}},
+		"all slow disks":   {all: func(a *Answer) { a.SyncP90 = 90 * ms }},
+		"a hung disk":      {one: func(a *Answer) { a.Syncs, a.Syncing = 0, time.Minute }, want: []string{"slow disk 7 false"}},
+		"a slow network":   {one: func(a *Answer) { a.JudgedSlow = true }, want: []string{"slow node 7 false"}},
+		"a cut link":       {one: func(a *Answer) { a.CutLinks = []base.NodeID{9} }, want: []string{"cut link 7 true"}},
 		"a hot row": {want: []string{"hot key 7 false", "hot shard 7 false"}, one: func(a *Answer) {
 			a.Traffic.Read, a.Traffic.Shards[0].Reads = []shard.KeyRate{{Key: key, Rate: 23_000}}, 26_000
 		}},
-		"no index": {all: func(a *Answer) { a.Traffic.Discarded = []shard.KeyRate{{Key: key, Rate: 1e6}} }, want: []string{"scanned table 0 false"}},
+		"no index":     {all: func(a *Answer) { a.Traffic.Discarded = []shard.KeyRate{{Key: key, Rate: 100}} }, want: []string{"scanned table 0 false"}},
+		"a small scan": {one: func(a *Answer) { a.Traffic.Discarded = []shard.KeyRate{{Key: key, Rate: 5000}} }},
 	} {
 		var survey Survey
 		for id := range 400 {
