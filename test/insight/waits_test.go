@@ -51,6 +51,7 @@ func TestWhereAStatementsTimeGoes(t *testing.T) {
 	admin.Do("CREATE USER ann; GRANT ALL ON t TO ann")
 	leader := c.Node(int(admin.Int("SELECT leader FROM ledgerline.shards")))
 	gateway := c.Node(leader.ID%3 + 1)
+	admin = leader.Connect() // or its polls would crowd the gateway's history
 	ann := gateway.ConnectAs("ann", "ledgerline")
 
 	// Each statement is kept waiting for at least this long. No check has an upper limit but the statement's own time.
@@ -137,9 +138,9 @@ func TestWhereAStatementsTimeGoes(t *testing.T) {
 			t.Error(text)
 		}
 		gives(t, ann, "EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF, SUMMARY OFF) SELECT 1", "Result (actual rows=1 loops=1)")
-		ann.Do(`CREATE FUNCTION pg_temp.rows_of(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE plan json;
+		admin.Do(`CREATE FUNCTION rows_of(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE plan json;
 			BEGIN EXECUTE 'EXPLAIN (ANALYZE, FORMAT JSON) ' || query INTO plan; RETURN plan->0->'Plan'->>'Actual Rows'; END $$`)
-		gives(t, ann, "SELECT pg_temp.rows_of('SELECT * FROM t WHERE id BETWEEN 1 AND 7')", "7")
+		gives(t, ann, "SELECT rows_of('SELECT * FROM t WHERE id BETWEEN 1 AND 7')", "7")
 	})
 
 	t.Run("a scan is named, and its index shows", func(t *testing.T) {

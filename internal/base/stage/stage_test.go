@@ -1,14 +1,16 @@
 package stage
 
 import (
+	"context"
 	"testing"
-	"time"
 )
 
 func BenchmarkStage(b *testing.B) {
 	b.RunParallel(func(pb *testing.PB) {
+		ctx, cancel := context.WithCancel(WithAccount(b.Context(), new(Account)))
+		defer cancel()
 		for pb.Next() {
-			Read.End(time.Now())
+			Read.Begin(ctx).End()
 		}
 	})
 }
