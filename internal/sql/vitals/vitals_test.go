@@ -44,7 +44,8 @@ func TestTheStalledShareIsEstimated(t *testing.T) {
 }
 
 func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
+	seed := rand.NewPCG(3, 4)
+	random := rand.New(seed)
 	key := shardapi.Key{Shard: 7, Index: 1}
 	names := Names{Index: func(base.IndexID) string { return "t" }, Key: func(shardapi.Key) string { return "k" }}
 	names.Table = func(base.IndexID) catalog.TableID { return 1 }
@@ -57,7 +58,8 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 	}{
 		"nothing":          {},
 		"a CPU quota":      {one: stall(80*ms, 100*ms), want: []string{"stalling node 7 true"}},
-		"short bursts":     {one: stall(400*ms, 3*time.Second), want: []string{"stalling node 7 false"}},
+		"short bursts":     {one: stall(400*ms, 4*time.Second), want: []string{"stalling node 7 false"}},
+		"many bursts":      {one: stall(400*ms, time.Second), want: []string{"stalling node 7 true"}},
 		"long bursts":      {one: stall(2*time.Second, 4*time.Second), want: []string{"stalling node 7 true"}},
 		"all starved":      {all: func(a *Answer) { a.Stalls = stalled(random, 80*ms, 100*ms) }},
 		"one pause":        {one: func(a *Answer) { a.Stalls = Stalls{1, 20 * time.Second, 20 * time.Second, 0} }, want: []string{"silent node 7 false"}},
@@ -75,6 +77,7 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 		"no index":     {all: func(a *Answer) { a.Traffic.Discarded = []shard.KeyRate{{Key: key, Rate: 100}} }, want: []string{"scanned table 0 false"}},
 		"a small scan": {one: func(a *Answer) { a.Traffic.Discarded = []shard.KeyRate{{Key: key, Rate: 5000}} }},
 	} {
+		seed.Seed(3, 4) // the cases come in any order
 		var survey Survey
 		for id := range 400 {
 			rates := shard.Rates{Shard: base.ShardID(id + 1), Reads: 2000 + random.IntN(2000), Writes: 500 + random.IntN(500)}
