@@ -80,7 +80,20 @@ func TestTheConsoleMarksASlowNodeAndShowsWhatAnIndexChanged(t *testing.T) {
 		return nil
 	})
 
+	// The answers of 400 nodes are made from those of three.
+	b.do(`const send = fetch, edits = {
+			vitals: ([row]) => Array.from({length: 400}, (_, i) => ({...row, node: i + 1, suspected: i == 316 ? 'slow disk' : null})),
+			latency: chart => ({...chart, sampled: 16, live: 400})};
+		window.fetch = async (url, options) => {
+			const response = await send(url, options), edit = edits[new URL(url).pathname.split('/').pop()];
+			return edit && response.ok ? Response.json(edit(await response.json())) : response;
+		}`)
+	b.shows("#latency", "on 16 of 400 nodes")
+	b.shows("#vitals", "the slowest 10 of 400")
+	b.shows("#vitals tbody tr:first-child", "317 slow disk")
+
 	b.run(chromedp.Click(chromedp.CSS(`nav a[href="#/statements"]`)))
+	b.shows("#statements h2", "of the nodes that answer")
 	b.holds(`/^was [\d.]+ (s|ms)$/.test(document.querySelector('#statements [title="with by_n"] + [title="with no index"]')?.textContent)`)
 	b.fits()
 	b.photograph("before-and-after")

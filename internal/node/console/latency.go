@@ -43,18 +43,25 @@ func clusterLatency(node Node, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var live, sampled []string
+	var live []string
 	for _, n := range nodes {
 		if n.Live {
 			live = append(live, n.Address)
 		}
 	}
+	now, since := time.Now().Unix(), firstSecond(r)
+	return sampleLatency(live, since, now, func(sampled []string) []histories {
+		return peerhttp.Gather[histories](r.Context(), node.Dial, sampled, fmt.Sprint(ownLatencyPath, "?since=", since), sampleTimeout)
+	}), nil
+}
+
+func sampleLatency(live []string, since, now int64, ask func(addresses []string) []histories) map[string]any {
+	var sampled []string
 	for i := range min(len(live), maxSampledNodes) {
 		sampled = append(sampled, live[i*len(live)/min(len(live), maxSampledNodes)])
 	}
-	now, since := time.Now().Unix(), firstSecond(r)
 	all := histories{latency.Series{}, latency.Series{}}
-	for _, h := range peerhttp.Gather[histories](r.Context(), node.Dial, sampled, fmt.Sprint(ownLatencyPath, "?since=", since), sampleTimeout) {
+	for _, h := range ask(sampled) {
 		all.Reads.Add(h.Reads)
 		all.Writes.Add(h.Writes)
 	}
@@ -66,5 +73,5 @@ func clusterLatency(node Node, r *http.Request) (any, error) {
 			points[second] = point{count * uint64(len(live)) / uint64(len(sampled)), p99(reads), p99(writes)}
 		}
 	}
-	return map[string]any{"now": now, "points": points, "sampled": len(sampled), "live": len(live)}, nil
+	return map[string]any{"now": now, "points": points, "sampled": len(sampled), "live": len(live)}
 }

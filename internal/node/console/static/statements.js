@@ -4,8 +4,9 @@ import {card} from './card.js';
 import {count, duration, h, largest, meter, milliseconds, pill, table} from './dom.js';
 import {current} from './state.js';
 
+const figure = (value, format) => value ? format(value) : '–';
+
 function advice() {
-  const figure = (value, format) => value ? format(value) : '–';
   return card('advice', ['Advice', h('small', "by the planner's estimates")], null, rows => rows.length ? table(rows, [
     ['Action', row => pill(row.action === 'create' ? 'good' : 'warn', row.action)],
     ['Statement to run', row => [h('code.whole', row.statement), h('p.hint', row.reason)]],
@@ -18,7 +19,7 @@ function advice() {
 // median is that of the latest plan, beside that of the one before if the indexes have changed.
 function median(row) {
   const using = indexes => indexes ? `with ${indexes}` : 'with no index';
-  return [h('span', {title: using(row.indexes)}, milliseconds(row.latest_p50_ms)),
+  return [h('span', {title: using(row.indexes)}, figure(row.latest_p50_ms, milliseconds)),
     row.former_p50_ms != null && h('p.hint.former', {title: using(row.former_indexes)}, `was ${milliseconds(row.former_p50_ms)}`)];
 }
 
@@ -27,7 +28,7 @@ function statements() {
   return card('statements', ['Costliest statements', h('small', 'of the nodes that answer, since they started')], null, rows => rows.length ? table(rows, [
     ['Statement', row => [h('code.query', row.query), advised(row).map(({statement}) => h('p.advised', pill('good', 'needs'), h('code.whole', statement)))]],
     ['User', row => row.rolname ?? '–'], ['>Calls', row => count(row.calls)], ['>Rows a call', row => count(row.rows / row.calls)],
-    ['>Median', median], ['>p99', row => milliseconds(row.p99_ms)], ['>Longest', row => milliseconds(row.max_ms)],
+    ['>Median', median], ['>p99', row => figure(row.p99_ms, milliseconds)], ['>Longest', row => milliseconds(row.max_ms)],
     ['>Total', row => [duration(row.total_ms / 1000), meter(row.total_ms / largest(rows, row => row.total_ms))]],
   ]) : h('p.empty', 'No statement has run yet.'));
 }
