@@ -1,6 +1,6 @@
 # Nodes measure themselves, and a survey names the culprit
 
-Status: current.
+Status: current, but for `slow` and the exit status, which [5066](5066-five-incidents.md) has.
 Subject: Security and operations.
 
 With one node stopped for 80 ms in every 100, `status` and the console said healthy. A row that was read 23,000 times a second showed nowhere,
