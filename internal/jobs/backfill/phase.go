@@ -193,6 +193,9 @@ func (d *dispatcher) supersede(a assignment) {
 
 // needsTry reports whether a task is due to start, or runs only on stragglers.
 func (d *dispatcher) needsTry(now time.Time, pending *pendingTask) bool {
+	if len(pending.running) > 0 && pending.state != unheard && now.Sub(pending.tryBegan) > stragglerGrace {
+		pending.problem = "" // the latest try is under way, so only a node that is still slow is named again below
+	}
 	if now.Before(pending.notBefore) || len(pending.running) > 0 && now.Sub(pending.deliveringSince) < deliveryGrace {
 		return false
 	}
