@@ -209,6 +209,7 @@ This page is generated. [README.md](README.md) says how.
 | [4780](4780-workers-copy-the-files.md) | The worker processes copy an index's files, on sockets that the nodes hand over | current. It changes [250](250-bulk-work-in-a-worker-process.md) |
 | [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
 | [4783](4783-a-load-does-not-wait-for-its-slowest-copy.md) | A load ends soon after a majority has its files, and the other copies go on behind it | current. It changes [78](078-build-sst-files-on-one-replica.md) |
+| [4790](4790-where-a-builds-cpu-goes.md) | Write tables in aligned pieces, report by work done, and touch less memory | current. It follows [2140](2140-a-sample-sort-and-short-loops.md) and [4782](4782-workers-shuffle-through-files-and-feeds.md) |
 | [4830](4830-race-the-tail-of-a-phase.md) | Race the last nodes of a phase early, and poll them directly | current. It adds to [175](175-race-a-slow-machines-tasks.md) |
 
 ### Bugs that independent checks found
@@ -1225,6 +1226,8 @@ This page is generated. [README.md](README.md) says how.
 | [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
 | [4560](4560-one-test-for-a-plain-statement.md) | One test for a plain statement, and one loop that runs it again | current |
 | [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
+| [4750](4750-prefetch-a-batch-of-rows.md) | Prefetch the cached rows of a batch of keys | current |
+| [4751](4751-half-load-trades-cpu-for-latency.md) | At half load, each way to wake fewer threads costs latency | current. It follows [4740](4740-where-a-requests-cpu-goes.md), and changes nothing |
 
 ## Overload and memory
 
@@ -1359,6 +1362,7 @@ This page is generated. [README.md](README.md) says how.
 | [3213](3213-an-empty-node-whose-join-was-gone.md) | `status` misadvised an empty node whose `--join` was gone | current |
 | [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
+| [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
 
 ## Fault tests and the checker
 
