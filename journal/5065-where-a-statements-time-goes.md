@@ -32,7 +32,7 @@ Three nodes ran the benchmark's mix for 40 s, on cores that were far overloaded.
 | Update of a status | 21 | 321 s | 234 s |
 | Read by seller | 7 | 104 s | 112 s |
 
-COSTS
+The cost to ordinary statements is still to be measured.
 
 ## Limits
 
