@@ -1332,7 +1332,9 @@ This page is generated. [README.md](README.md) says how.
 | [2022](2022-a-console-that-shows-only-what-it-knows.md) | A console that shows only what it knows | current |
 | [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
 | [4864](4864-ready-fails-only-for-a-nodes-own-fault.md) | `/ready` fails for a node's own fault, and for no other | current |
-| [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current |
+| [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current, but for `slow` and the exit status, which [5066](5066-five-incidents.md) has |
+| [5065](5065-where-a-statements-time-goes.md) | Each connection adds up its waits, and each minute keeps a weighted few | current |
+| [5066](5066-five-incidents.md) | Five incidents, and what makes a node slow | current. It replaces two rows of [5060](5060-name-the-culprit.md): when the cluster is degraded, and where `slow` is |
 
 ### Bugs that independent checks found
 
