@@ -60,7 +60,8 @@ func (l *leader) acquire(ctx context.Context, key shardapi.Key, req locktable.Re
 	if holder == req.Txn || !wait {
 		return holder, nil
 	}
-	if deadline := deadlineOf(ctx); !deadline.IsZero() && l.locks.Refuses(key.Index, key.Bytes, req, deadline) {
+	req.Deadline = deadlineOf(ctx)
+	if l.locks.Refuses(key.Index, key.Bytes, req) {
 		return holder, admission.TooLate("row")
 	}
 	fault.Reach("shard.lock-wait")
@@ -78,6 +79,9 @@ func (l *leader) acquire(ctx context.Context, key shardapi.Key, req locktable.Re
 	}
 	if err == errWaitTimeout {
 		err = nil
+	}
+	if err == nil && waiter.Refused() {
+		return holder, admission.TooLate("row")
 	}
 	// A gateway that has failed may have many requests in one queue. If each got the lock in its turn,
 	// the others would have to find out about each, after a timeout. One that is alive asks again.

@@ -135,7 +135,7 @@ func (g *Gate) next(now time.Time) *entrant {
 	switch waited := now.Sub(e.came); {
 	case e.deadline.IsZero() && waited > longestWait(g.congestion.patience):
 		g.late = append(g.late, e)
-	case !e.deadline.IsZero() && e.deadline.Sub(now) < waited/8: // the estimate was wrong, or older statements have passed it
+	case !e.deadline.IsZero() && IsNearlyOver(now, e.came, e.deadline): // the estimate was wrong, or older statements have passed it
 		e.admitted <- false
 	default:
 		return e

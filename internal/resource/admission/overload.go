@@ -67,6 +67,9 @@ func (c *Congestion) Refuses(now time.Time, ahead int, left time.Duration) bool 
 // longestWait returns how much of its time a caller may spend in an overloaded queue. The rest is for its work, and for the errors of the estimate.
 func longestWait(left time.Duration) time.Duration { return left / 4 }
 
+// IsNearlyOver reports whether a caller whose turn has come has too little of its time left to use it.
+func IsNearlyOver(now, came, deadline time.Time) bool { return deadline.Sub(now) < now.Sub(came)/8 }
+
 // TooLate returns the error of a statement that is refused for the queue of a "shard" or a "row". It has the code
 // of the timeout that it forestalls, which a routine's WHEN OTHERS does not catch.
 func TooLate(queue string) error {

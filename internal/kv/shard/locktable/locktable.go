@@ -343,6 +343,9 @@ func (t *Table[T]) serve(l *lock[T]) {
 		if l.blocker(w.Txn, w.After) != nil {
 			return
 		}
+		if l.passOver(w) {
+			continue
+		}
 		l.admit()
 		if l.standsAside(&w.Request) {
 			l.stalled = append(l.stalled, w)

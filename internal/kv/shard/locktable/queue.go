@@ -36,6 +36,8 @@ type Request[T comparable] struct {
 	After Stage
 	// Timeout, if not 0, shortens the wait.
 	Timeout time.Duration
+	// Deadline is when the caller will give up, if it has said so: see overload.go.
+	Deadline time.Time
 }
 
 // A Waiter is a Request in a lock's queue.
@@ -46,9 +48,10 @@ type Waiter[T comparable] struct {
 	left     time.Time // when it became absent
 	ready    chan struct{}
 	isHolder bool // when it began to wait
+	refused  bool // see passOver
 }
 
-// Ready is closed when the waiter is granted the lock, or is interrupted.
+// Ready is closed when the waiter is granted the lock, is interrupted, or is Refused.
 func (w *Waiter[T]) Ready() <-chan struct{} { return w.ready }
 
 // hasLostLock reports whether the waiter was a holder, whose locks have been taken away.
