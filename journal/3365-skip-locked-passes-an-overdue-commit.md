@@ -11,7 +11,7 @@ The page bypasses the row cache, and a prefetch does not ask for it, so no other
 **Rejected by argument.** To read the old versions, and let the lock skip them, goes wrong if the commit ends in between. Its timestamp can be below the snapshot, so a row that was found by its old entry would not be checked again.
 
 **Still open.** `SERIALIZABLE` waits, since it would not notice the commit that it has missed, and so does `FOR KEY SHARE`, which may use the old version. So do a search, and a read of rows by key that comes before their filter.
-A read below a join or a sort does not know that its rows will be locked: `TestKnownBugAScanWaitsForACommitInDoubt` now shows the sort. A scan that needs the shard that is down waits for that anyway.
+A read below a join or a sort does not know that its rows will be locked: `TestKnownBugAScanWaitsForACommitInDoubt` now shows the sort. A scan that needs the shard that is down waits for that anyway. [4871](4871-a-read-gives-up-as-its-later-lock-would.md) has since fixed the joins, the sorts and the reads by key.
 
 **Test.** `TestAScanSkipsTheRowsOfACommitInDoubt`.
 

@@ -41,7 +41,7 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 		}
 		take(&l.waiting, len(rows))
 		l.sizer.observe(rows, l.statement.txn.db.roundBytes())
-		rows = slices.DeleteFunc(rows, absent)
+		rows = slices.DeleteFunc(rows, absentOrSkipped)
 		if len(rows) > 0 {
 			return rows, nil
 		}
@@ -62,7 +62,7 @@ func (l *lookupSource) fetch(ctx context.Context, entries []txn.Entry) ([]txn.En
 	if l.locking {
 		return locker{s, p.table, *p.Lock, p.Ordered}.lockKeys(ctx, l.keys, &l.wide)
 	}
-	rows, err := s.getSome(ctx, p.own, nil, l.keys, &l.wide)
+	rows, err := s.getSome(ctx, p, nil, l.keys, &l.wide)
 	// The entry and the row were read at one snapshot, so a missing row means that the
 	// index is corrupt. Skipping the entry would hide that.
 	if i := slices.IndexFunc(rows, absent); i >= 0 {

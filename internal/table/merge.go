@@ -99,8 +99,7 @@ func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *merge
 		secondary: !p.index.Primary || p.search != nil, windower: s.newWindower(p), wide: wideRows{txn: s.txn}, certain: p.Certain,
 	}
 	m.request.Count, m.streams = pushdown != nil, m.firstStreams[:0]
-	// A commit that changes an entry has its row locked. SERIALIZABLE would not learn that it has missed the commit.
-	m.request.SkipsOverdue = p.Lock.usesNewest() && p.Lock.Wait == txn.SkipLocked && s.txn.isolation != txn.Serializable
+	m.request.SkipsOverdue = s.skipsOverdue(p.Scan)
 	if p.Reverse && len(spans) > 1 || m.windower != nil {
 		m.spans = slices.Clone(spans)
 	}

@@ -48,7 +48,7 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 	for len(rows) == 0 && len(p.keys) > 0 {
 		keys := p.keys[:min(p.sizer.size(limit), len(p.keys))]
 		if !p.path.locksUnread() {
-			rows, err = p.statement.getSome(ctx, p.path.own, p.firstRow[:0], keys, &p.wide)
+			rows, err = p.statement.getSome(ctx, &p.path, p.firstRow[:0], keys, &p.wide)
 		} else {
 			rows, err = locker{p.statement, p.path.table, *p.path.Lock, p.path.Ordered}.lockKeys(ctx, keys, &p.wide)
 		}
@@ -56,7 +56,7 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 			return nil, err
 		}
 		take(&p.keys, len(rows))
-		rows = slices.DeleteFunc(rows, absent)
+		rows = slices.DeleteFunc(rows, absentOrSkipped)
 		p.sizer.observe(rows, p.statement.txn.db.roundBytes())
 	}
 	return rows, nil
@@ -64,12 +64,12 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 
 func absent(e txn.Entry) bool { return e.Time == 0 }
 
-// getSome returns the rows with the first of some primary keys as the statement sees them, absent ones too.
+// getSome returns the rows with the first of some primary keys as the statement sees them, absent and skipped ones too.
 // They are as many as it has memory for in wide, and at least one. It may put them in dst.
-func (s *Statement) getSome(ctx context.Context, own *writeset.Table, dst []txn.Entry, keys []txn.Key, wide *wideRows) (rows []txn.Entry, err error) {
-	bytes := 0
+func (s *Statement) getSome(ctx context.Context, p *path, dst []txn.Entry, keys []txn.Key, wide *wideRows) (rows []txn.Entry, err error) {
+	own, bytes := p.own, 0
 	fetch := func(keys []txn.Key) ([]txn.Entry, error) {
-		stored, err := s.getWithin(ctx, dst, keys, 2*maxRoundBytes)
+		stored, err := s.getForScan(ctx, p.Scan, dst, keys, 2*maxRoundBytes)
 		for i := range stored {
 			bytes += len(stored[i].Value)
 		}

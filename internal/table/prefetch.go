@@ -114,6 +114,7 @@ func (p *Prefetch) noteKeys(keys []txn.Key) error {
 // anything. An error is left for a real run to meet, since none may come to that read.
 func (p *Prefetch) Fetch(ctx context.Context) bool {
 	s, bytes := p.statement, 0
+	ctx = txn.SkippingOverdue(ctx) // only a real run knows whether to wait for such a commit
 	if !p.wide.tryResize(len(p.scans) * 2 * prefetchPageBytes) {
 		return false
 	}

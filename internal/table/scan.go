@@ -44,6 +44,8 @@ type Scan struct {
 
 	Whole bool     // read all columns, and give each row a Ref
 	Lock  *Locking // lock each row, and return its newest version; implies Whole
+	// LaterLock says how the caller will lock the rows that it goes on to use, after a join or a sort. See overdue.go.
+	LaterLock *Locking
 
 	// Residual is the rest of the condition of a scan with a Lock. A row that
 	// fails it is not locked.
@@ -133,7 +135,7 @@ func (r *Rows) read(ctx context.Context, stage source, limit int) ([]txn.Entry, 
 		r.begun = true
 		r.statement.noteScanned(r.scan)
 	}
-	batch, err := stage.next(ctx, limit)
+	batch, err := stage.next(r.statement.beforeLaterLock(ctx, r.scan), limit)
 	if err == nil {
 		err = r.statement.confirmOwnRows(ctx)
 	}

@@ -1,11 +1,11 @@
 package txn
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -89,17 +89,34 @@ func TestAScanSkipsTheRowsOfACommitInDoubt(t *testing.T) {
 	}
 }
 
-// It reads the row before it knows that it will ask for its lock. See journal 3365.
-func TestKnownBugAScanWaitsForACommitInDoubt(t *testing.T) {
+// These read the rows before they ask for their locks.
+func TestASortOrAJoinDoesNotWaitForACommitInDoubt(t *testing.T) {
 	t.Parallel()
 	node, of, end := startInDoubt(t)
-	defer end()
 	conn := node.Connect()
+	conn.Do("set statement_timeout = '1min'")
 	conn.Fails(pgerr.LockNotAvailable, of("select from t where id = # and n >= 0 for update nowait"))
-	conn.Do("set statement_timeout = '2s'")
-	err := conn.Try("select from t order by pad for update skip locked")
-	if err != nil && testcluster.Code(err) != pgerr.QueryCanceled {
-		t.Fatal(err)
+	conn.Fails(pgerr.LockNotAvailable, "select from t order by pad for update nowait")
+	for _, sql := range []string{
+		"select id from t order by pad for update skip locked",
+		"select id from t join generate_series(1, 40) g on n + g = id for share of t skip locked",
+	} {
+		if got := conn.Rows("select min(id), count(*) from (" + sql + ") s")[0]; got != "21|20" {
+			t.Errorf("%s gave %s", sql, got)
+		}
 	}
-	knownbug.Expect(t, err)
+	for where, want := range map[string]string{"id in (#, @, 40, 41)": "@ 40", "u = #": "", "u in (#, @, 40, 41)": "@ 40"} {
+		sql := of("select id from t where " + where + " and n >= 0 order by n + id for update skip locked") // by key
+		if got := conn.Rows(sql); !slices.Equal(got, slices.Compact(strings.Fields(of(want)))) {
+			t.Errorf("%s gave %v", sql, got)
+		}
+	}
+	conn.Do("set lock_timeout = '10ms'")
+	conn.Fails(pgerr.LockNotAvailable, "update t set n = 9 from generate_series(1, 40) g where n + g = id")
+	conn.Do("set lock_timeout = 0; set statement_timeout = '300ms'")
+	conn.Fails(pgerr.QueryCanceled, "select from t a join t b on a.n = b.n where a.id = 40 for update of a skip locked") // b is only read
+	end()
+	if got := node.Connect().Int("select sum(n) from (select n from t order by pad for update skip locked) s"); got != 20 {
+		t.Errorf("after the commit the rows add up to %d", got)
+	}
 }

@@ -45,6 +45,9 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 		Table: node.Table, Index: node.Index, Columns: node.Columns,
 		Ordered: node.Ordered, Reverse: node.Reverse, Whole: node.Whole, Limit: limit,
 	}
+	if node.LockedLater {
+		s.request.LaterLock = &table.Locking{Mode: node.Mode, Wait: node.Wait}
+	}
 	if s != &x.firstScanner {
 		x.own(s)
 	}

@@ -43,6 +43,7 @@ type Scan struct {
 	Ordered, Reverse bool
 	Whole            bool // read the table's row even if the index would do
 	Locks            bool
+	LockedLater      bool // a Lock further up takes its rows, in this Mode and with this Wait
 	Mode             txn.LockMode
 	Wait             txn.Wait
 	Limit            float64 // how many rows are expected to be taken, or 0 for all

@@ -108,10 +108,28 @@ func (p *planner) lockJoined(input logical.Node, order []expr.SortKey, targets [
 			}
 		}
 		lock.Targets = append(lock.Targets, LockTarget{target.Scan.Table, target.Mode, target.Wait, slots})
+		noteLaterLock(r.node, target)
 	}
 	lock.Rechecks = p.lowerRechecks(rechecks, r, nil)
 	r.Cost, r.sorted = r.Cost+r.Rows*float64(len(targets))*lookupCost, false
 	return r.with(lock)
+}
+
+// noteLaterLock marks the scans of a target beneath its Lock. It passes only
+// nodes that yield the other rows unchanged if a scan leaves one out.
+func noteLaterLock(node Node, target logical.LockTarget) {
+	switch node := node.(type) {
+	case *Scan:
+		if node.ID.Scan == target.Scan.IDs[0] && !node.Locks {
+			node.LockedLater, node.Mode, node.Wait = true, target.Mode, target.Wait
+		}
+	case *Sort, *Project, *Filter, *Join, *Hedge: // no target is on the nullable side of a join
+	default:
+		return
+	}
+	for _, input := range node.Inputs() {
+		noteLaterLock(input, target)
+	}
 }
 
 func (p *planner) modify(node *logical.Modify, n need) relation {
