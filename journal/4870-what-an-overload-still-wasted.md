@@ -30,7 +30,7 @@ Two later runs kept 98 and 107%. When the load fell to 60% of the capacity, one 
 
 ## Each refused scan came twice
 
-A profile had the leader scanning for 93% of its time, so the refusals' decoding, which 4863 suspected, is no cost. But the leader counted 20,822 refusals where its clients saw about 10,000.
+A profile had the leader scanning for 93% of its time, so the refusals' decoding, which 4863 suspected, costs little. But the leader counted 20,822 refusals where its clients saw about 10,000.
 A query's first read may run at a later time than its snapshot, so any error of that read makes the query run again, in case the error came from a row. A refusal comes from none, and is now final.
 The leader then counted 5,150 refusals for 5,705 errors, of which 559 were timeouts. Refused scans had read 9% of all keys, which is thus halved.
 
@@ -40,5 +40,9 @@ The leader then counted 5,150 refusals for 5,705 errors, of which 559 were timeo
 | After | 85% | 61% | 100% | 111% |
 
 The noise is far larger than the gain. One more run of the new code kept only 22%, at a load average of 100, and was not recorded by the second.
+So we recorded six more, which kept 51 to 147%. From the fourth second on no statement timed out, the leader stayed busy, and it answered between 103 and 470 a second.
+The 22% would fit a capacity that was taken at the top of that range, but that is a guess.
+When the load fell to 60% of the measured capacity, errors ended within 0.2 s in four of the six. In two they went on for 2.1 and 3.2 s, at loads that lay within that range too.
+**The aims of 80%, and of being whole within 3 s, still need a quiet machine to show.**
 
 Tests: `TestAnOverloadedLockPassesOverWaitersThatAreAboutToGiveUp`, `TestAFirstReadIsRepeatedOnlyForAnErrorThatMayComeFromItsRows`.
