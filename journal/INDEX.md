@@ -543,6 +543,7 @@ This page is generated. [README.md](README.md) says how.
 | [3365](3365-skip-locked-passes-an-overdue-commit.md) | A scan with SKIP LOCKED waited for an overdue commit | current |
 | [3385](3385-one-cut-link.md) | One cut link fails statements | superseded by [4861](4861-a-detour-around-a-cut-link.md) |
 | [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
+| [4871](4871-a-read-gives-up-as-its-later-lock-would.md) | A read gives up as its later lock would | current |
 
 ## Foreign keys and constraints
 
@@ -1253,6 +1254,7 @@ This page is generated. [README.md](README.md) says how.
 | [4202](4202-contain-a-panic-by-where-it-arises.md) | Contain a panic by where it arises | current |
 | [4641](4641-a-breaker-for-each-shard.md) | A gateway refuses at once for a shard that is known to be down | current |
 | [4863](4863-refuse-only-once-callers-give-up.md) | An overloaded shard or row refuses work, but only once its callers give up | current |
+| [4870](4870-what-an-overload-still-wasted.md) | What an overloaded row and shard still wasted | current |
 
 ### Bugs that independent checks found
 
