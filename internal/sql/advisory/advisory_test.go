@@ -117,7 +117,7 @@ func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
 	for _, node := range c.nodes {
 		node.version = func() wire.Version { return wire.V6 + wire.Version(min(rand.N(4), 1)) }
 	}
-	keyOf := func(s *Session) Key { return Key{Database: 1 + catalog.TableID(s.pid/5)} }
+	keyOf := func(s *Session) Key { return Key{Database: 1 + catalog.TableID((s.pid-1)/5)} }
 	var mu sync.Mutex
 	held := map[*Session]Mode{}
 	note := func(s *Session, mode Mode) {
@@ -131,7 +131,7 @@ func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
 		}
 	}
 	var running sync.WaitGroup
-	for i := range 8 {
+	for i := range 10 {
 		s, _ := c.session(i % 2)
 		running.Go(func() {
 			var has [Exclusive + 1]Mode
