@@ -129,7 +129,11 @@ func TestAdviceOnIndexes(t *testing.T) {
 			return nil
 		})
 		const view = "SELECT name, reads, unused, coalesce(redundant_with, '-') FROM ledgerline.indexes WHERE name LIKE 'by%' ORDER BY 1"
-		want := []string{"by_cents|0|f|-", "by_cents_again|0|f|by_cents", fmt.Sprintf("by_seller|%d|f|-", reads), "by_seller_alone|0|f|by_seller"}
+		const noGrace = "SET ledgerline.new_index_grace = 0" // or no index would be unused, whatever a crash has lost
+		used := fmt.Sprintf("by_seller|%d|f|-", reads)
+		wantRows(t, conn.Rows(view), "by_cents|0|f|-", "by_cents_again|0|f|by_cents", used, "by_seller_alone|0|f|by_seller")
+		conn.Do(noGrace)
+		want := []string{"by_cents|0|t|-", "by_cents_again|0|t|-", used, "by_seller_alone|0|t|by_seller"}
 		wantRows(t, conn.Rows(view), want...)
 		cluster.Nodes[2].Kill()
 		wantRows(t, conn.Rows(view), want...)
@@ -142,7 +146,9 @@ func TestAdviceOnIndexes(t *testing.T) {
 		for _, node := range cluster.Nodes {
 			node.AwaitReady()
 		}
-		wantRows(t, cluster.Nodes[2].Connect().Rows(view), want...)
+		restarted := cluster.Nodes[2].Connect()
+		restarted.Do(noGrace)
+		wantRows(t, restarted.Rows(view), want...)
 		wantRows(t, noticesOf(t, dsn, "DROP INDEX by_cents"))
 		var got []string
 		testcluster.Eventually(t, "a drop that has had time to learn the counts", func() error {
