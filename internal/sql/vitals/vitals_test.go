@@ -52,6 +52,9 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 	stall := func(stopped, period time.Duration) func(*Answer) {
 		return func(a *Answer) { a.Stalls, a.SyncP90, a.JudgedSlow = stalled(random, stopped, period), stopped, true }
 	}
+	exactly := func(percent time.Duration) func(*Answer) { // an estimate near a limit falls on either side of it
+		return func(a *Answer) { a.Stalls = Stalls{10, stallWindow * percent / 100, 400 * ms, ms} }
+	}
 	for name, c := range map[string]struct {
 		all, one func(*Answer)
 		want     []string
@@ -60,6 +63,8 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 		"a CPU quota":      {one: stall(80*ms, 100*ms), want: []string{"stalling node 7 true"}},
 		"short bursts":     {one: stall(400*ms, 4*time.Second), want: []string{"stalling node 7 false"}},
 		"many bursts":      {one: stall(400*ms, time.Second), want: []string{"stalling node 7 true"}},
+		"under the limit":  {one: exactly(14), want: []string{"stalling node 7 false"}},
+		"over the limit":   {one: exactly(16), want: []string{"stalling node 7 true"}},
 		"long bursts":      {one: stall(2*time.Second, 4*time.Second), want: []string{"stalling node 7 true"}},
 		"all starved":      {all: func(a *Answer) { a.Stalls = stalled(random, 80*ms, 100*ms) }},
 		"one pause":        {one: func(a *Answer) { a.Stalls = Stalls{1, 20 * time.Second, 20 * time.Second, 0} }, want: []string{"silent node 7 false"}},
