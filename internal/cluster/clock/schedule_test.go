@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -77,6 +78,25 @@ func TestSlowRoundsBringTheMembersOfALargeClusterFewer(t *testing.T) {
 	}
 }
 
+// Between quick and slow, the members get more than largeMemberRounds only while a relay idles for as long as its round takes.
+func TestTheMembersOfALargeClusterGetFewerRoundsAsTheySlowDown(t *testing.T) {
+	for _, nodes := range []int{129, 250, 400} {
+		s := newSchedule(nodes)
+		s.spareCores = true
+		relays, before := nodes/s.groupSize*s.relaysPerGroup(), math.MaxInt
+		for _, trip := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 7 * time.Millisecond} {
+			relay, other := playSchedule(s, 0, trip, 5000), playSchedule(s, 1, trip, 5000)
+			all := relays*relay.direct + (nodes-relays)*other.direct
+			most := max(largeMemberRounds, min(memberRounds, relays*int(time.Second/(2*trip))))*11/10 + nodes*savedRounds/2
+			if all >= most || all > before || other.relayed == 0 {
+				t.Errorf("%d nodes whose rounds take %v begin %d a second at the members, and one %d at its relays", nodes, trip, all, other.relayed)
+			}
+			t.Logf("%d nodes, %v: %d rounds a second", nodes, trip, all)
+			before = all
+		}
+	}
+}
+
 func TestQuickMembersOfALargeClusterShortenTheWaitAtARelay(t *testing.T) {
 	for _, nodes := range []int{250, 400, 1000} {
 		s := newSchedule(nodes)
@@ -95,6 +115,7 @@ func TestANodeSpendsCallsOnlyWhereTheyShortenTheWait(t *testing.T) {
 		trips                   float64 // that a statement waits at most
 	}{
 		"few statements":             {400, 10, true, false, false, 1},
+		"a few more statements":      {400, 20, true, true, false, 3},
 		"many statements":            {9, 10_000, true, false, true, 1.2},
 		"many nodes":                 {64, 5000, true, false, true, 1.7},
 		"many nodes with busy cores": {64, 5000, false, false, false, 1.7},
