@@ -85,7 +85,7 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 	var waiting context.Context // one lock_timeout covers all the steps of another's job
 	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
-		statement := privateStatement{Session: s, portal: p, alone: alone, ownJob: ownJob}
+		statement := privateStatement{Session: s, portal: p, alone: alone, ownJob: ownJob, retried: attempt > 1}
 		if statement.schema, err = s.lockForDDL(ctx, p, alone, locked); err != nil {
 			return "", err
 		}
@@ -168,9 +168,10 @@ func isIndexJob(tree *pg.Node, detach bool) bool {
 // A privateStatement is one attempt to apply a DDL statement to the private schema.
 type privateStatement struct {
 	*Session
-	portal *Portal
-	alone  bool
-	ownJob bool // if it must visit shared rows, it is a job of its own
+	portal  *Portal
+	alone   bool
+	ownJob  bool // if it must visit shared rows, it is a job of its own
+	retried bool
 
 	schema  *catalog.Schema // the one that it saw
 	held    []*pgerr.Error  // its notices, which are sent unless it runs again
@@ -346,6 +347,14 @@ func (s *privateStatement) hasSharedRows(ctx context.Context, edit *catalog.Edit
 	case schema.MustBeEmpty(t.ID):
 	case shared == nil:
 		return false, nil
+	case s.alone && !s.retried && !s.detaches(s.portal.target.query.tree) && a.OnlyRekeys(t):
+		// A job would take a dozen versions, and then also take the table offline and fail its open writers.
+		// If a row comes first, the commit fails with ErrNotEmpty, and the next attempt is a job.
+		empty, err := s.engine.Tables.IsEmpty(ctx, shared)
+		if empty {
+			edit.Require(t.ID, catalog.MustBeEmpty)
+		}
+		return !empty, err
 	case s.ownJob, schema.Staging(t.ID) != nil, s.portal.target.query.tree.GetIndexStmt().GetConcurrent():
 		return true, nil // a job never takes the table offline for a new index or constraint
 	default:

@@ -42,6 +42,11 @@ type Alteration struct {
 // Rewrites reports whether the rows of t move to a new primary index.
 func (a *Alteration) Rewrites(t *Table) bool { return a.Target.Primary().ID != t.Primary().ID }
 
+// OnlyRekeys reports whether the rows of t get new primary keys, but no new values and no foreign key.
+func (a *Alteration) OnlyRekeys(t *Table) bool {
+	return a.Rewrites(t) && a.Rekeys(t) && !a.Fills(t) && len(a.Conversions) == 0 && len(a.References) == 0
+}
+
 // Rekeys reports whether the rows of t get new primary keys, or move to other shards. Either changes the entries of every index.
 func (a *Alteration) Rekeys(t *Table) bool {
 	from, to := t.Primary(), a.Target.Primary()
