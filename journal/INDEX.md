@@ -265,6 +265,7 @@ This page is generated. [README.md](README.md) says how.
 | [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) | A block keeps writers out of what it drops, empties or renames | current |
 | [4151](4151-a-star-gets-the-whole-row-or-an-error.md) | A statement with a star gets the whole row, or an error | current |
 | [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
+| [4831](4831-a-key-for-an-empty-table.md) | An empty table gets its primary key without a job | current. It adds to [4820](4820-the-fixed-cost-of-a-schema-change.md) |
 | [4981](4981-generated-columns.md) | Stored generated columns | current |
 
 ### Bugs that independent checks found
