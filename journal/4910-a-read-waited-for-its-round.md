@@ -52,3 +52,5 @@ p99 says nothing here. In the three bad runs that we looked at it was one gatewa
 | Double the ration outright | At 250 nodes it would save 1.3 ms, and bring the members close to the load that saturated them. |
 | More rounds in flight from a node to its relays | About 1.5 ms, by arithmetic, for nearly twice the 84,000 calls to relays. |
 | A longer lead | It delays the commits of the busiest keys, and scans cannot use it. |
+
+The raw results are steps 02 to 10 of [slice-18-vms-rounds.txt](../bench/results/slice-18-vms-rounds.txt). [4911](4911-faults-and-the-hot-order-on-250-machines.md) has the slice's marks, and the whole.
