@@ -26,8 +26,8 @@ Every answer and both audits were right. The raw results are [whole-250-vms-faul
 
 - **The scan's tail has gone** ([4830](4830-race-the-tail-of-a-phase.md)): 0.5 s, where it was 2.2, for about 20 repeated scans of 800.
 - **The load's tail has not.** At 375,000 the last four loads of each build were on one machine, and spent 2.4 to 3.7 s copying. One had lost 3.4 cores. The other had lost none, but was a member of the time quorum, etcd's leader and the jobs' owner.
-  None of those loads was raced. Without that tail the builds would take about 7.5 s.
-- **The members get as many calls as before,** as [4910](4910-a-read-waited-for-its-round.md) predicted at this size. 5 to 8% of the reads are repeated, where it was 3.5.
+  None of those loads was raced. Without that tail the builds would take a little over 7 s.
+- **The members get as many calls as before,** as [4910](4910-a-read-waited-for-its-round.md) predicted at this size. As a rule 6 to 8% of the reads are repeated, where it was 3.5.
   A later run at 262,500, with the buyer index in use, had a median read of 17 ms. So this run cannot show what 4910's first change gains.
 - The controls' p99 of writes was 1,090 and 268 ms, so the builds meet their mark against them by luck. Against the 10 s before, it rose by 1.6, 1.1 and 1.4 times.
 - Without a hot order the median read took 5.4 times the floor's, the median write 4.4, and their p99 3.6 and 2.5 times.
@@ -54,7 +54,7 @@ The second waited about 4 s for the two nodes' leases. Both rejoined, and the au
 
 We have the counters and no trace, so this is an inference. At 3,750 requests the row is in 75 blocks of two rows a second, so each may hold it for 13 ms, less what the other writes take.
 A block holds its lock while its gateway gets the answer, perhaps locks the other row, and sends the prepare. That is one or two calls, and one took 6 to 12 ms on average here, against 4 to 6 on the slice. A block from a starved gateway takes hundreds.
-So the row's queue grows without end, and then holds the clients' connections: p99 of reads was 4.8 s. At the usual share the row is close to its limit, which would explain the drop (2,441 ms) and the duplicate: in both, the calls for locks slowed far more than the reads.
+So the row's queue grows without end, and then holds the clients' connections: p99 of reads was 4.8 s. At the usual share the row is close to its limit, which would explain the drop (2,441 ms) and the duplicate: in both, the calls for locks slowed more than the reads.
 We have not separated what 4910's reads ahead add to this. The hot order had never run at its full load on so many machines.
 
 **Our wrong guess** was again that the slice stands in for the whole. It has the hot row's load, but not the mean round trip of 250 busy machines.
