@@ -1482,3 +1482,4 @@ This page is generated. [README.md](README.md) says how.
 | [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | current |
 | [4902](4902-where-the-time-goes-on-250-machines.md) | Where the time goes, on 250 machines and on the slice | current. [4903](4903-the-relays-on-250-machines.md) has the same table after the relays were mended |
 | [4903](4903-the-relays-on-250-machines.md) | Do the relays relieve the members on 250 machines? | current |
+| [4911](4911-faults-and-the-hot-order-on-250-machines.md) | Faults and the hot order, on 250 machines | current. It follows [4903](4903-the-relays-on-250-machines.md) |
