@@ -1433,6 +1433,7 @@ This page is generated. [README.md](README.md) says how.
 | [4580](4580-a-check-of-the-promises-and-of-ci.md) | A check of the promises, and of the shorter CI | current |
 | [4601](4601-a-check-of-the-tests-that-the-block-rule-changed.md) | A check of the tests that changed with the rule for blocks | current |
 | [5020](5020-a-check-of-the-commit-protocol-and-of-bulk-work.md) | An independent check of the commit protocol, detours, worker copies and bulk work | current |
+| [5026](5026-a-check-of-upgrades-power-cuts-and-the-feed.md) | An independent check of the upgrade, power cuts, the feed and the new privileges | current |
 
 ### Bugs that independent checks found
 
