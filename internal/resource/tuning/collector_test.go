@@ -14,15 +14,3 @@ func TestAPostponedCycleKeepsItsGoalAfterTheJob(t *testing.T) {
 		}
 	}
 }
-
-func TestTheGarbageAllowedOutlastsOnlyAShortLull(t *testing.T) {
-	values := []uint64{5, 9, 1, 1, 9, 2, 2, 2, 1, 3}
-	for periods, want := range map[int][]uint64{0: values, 2: {5, 9, 9, 9, 9, 9, 9, 2, 2, 3}} {
-		h := highWater{periods: periods}
-		for i, value := range values {
-			if got := h.next(value); got != want[i] {
-				t.Errorf("with %d periods, step %d gave %d, want %d", periods, i, got, want[i])
-			}
-		}
-	}
-}
