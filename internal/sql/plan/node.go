@@ -43,6 +43,7 @@ type Scan struct {
 	Ordered, Reverse bool
 	Whole            bool // read the table's row even if the index would do
 	Locks            bool
+	LockedLater      bool // a Lock further up takes its rows, in this Mode and with this Wait
 	Mode             txn.LockMode
 	Wait             txn.Wait
 	Limit            float64 // how many rows are expected to be taken, or 0 for all
@@ -323,11 +324,11 @@ type ModifyJoined struct {
 	Set   []logical.Assignment // none: DELETE
 }
 
-// Explain yields a description of Input, a line to a row.
+// Explain yields a description of Input, a line to a row, or one row of JSON.
 type Explain struct {
 	Estimate
-	Input          Node
-	Analyze, Costs bool
+	Input                                 Node
+	Analyze, Costs, Timing, Summary, JSON bool
 }
 
 func (n *Filter) Inputs() []Node       { return []Node{n.Input} }
