@@ -1231,6 +1231,7 @@ This page is generated. [README.md](README.md) says how.
 | [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
 | [4750](4750-prefetch-a-batch-of-rows.md) | Prefetch the cached rows of a batch of keys | current |
 | [4751](4751-half-load-trades-cpu-for-latency.md) | At half load, each way to wake fewer threads costs latency | current. It follows [4740](4740-where-a-requests-cpu-goes.md), and changes nothing |
+| [4752](4752-a-lull-breaks-the-heaps-huge-pages.md) | A lull breaks the heap's huge pages up | removed. The change is in `28810d81`. The loss that it answers is still there |
 
 ## Overload and memory
 
