@@ -26,7 +26,7 @@ const (
 	minSilence = time.Second
 
 	// Stalls are beyond doubt if they go on, and take graveShare of the time, and graveFactor times the others' share.
-	// So is a slow disk if half of its syncs take graveFactor times the others' p90.
+	// So is a slow disk if half of its syncs take graveFactor times the others' median.
 	graveShare, graveFactor, graveSinceLast = 0.15, 10, 5 * time.Second
 )
 
@@ -82,16 +82,16 @@ func medianOfOthers[T cmp.Ordered](figures []T) (median T) {
 // Faults returns what is wrong with nodes.
 func (s Survey) Faults() (findings []Finding) {
 	var shares []float64
-	var syncs []time.Duration
+	var medians, p90s []time.Duration
 	for _, a := range s.answered() {
 		shares = append(shares, a.Stalls.Share())
 		if a.Syncs > 0 {
-			syncs = append(syncs, a.SyncP90)
+			medians, p90s = append(medians, a.SyncP50), append(p90s, a.SyncP90)
 		}
 	}
-	usualShare, usualSync := medianOfOthers(shares), medianOfOthers(syncs)
+	usualShare, usualMedian, usualP90 := medianOfOthers(shares), medianOfOthers(medians), medianOfOthers(p90s)
 	for _, a := range s {
-		if f := a.slowness(usualShare, usualSync); f.Kind != "" {
+		if f := a.slowness(usualShare, usualMedian, usualP90); f.Kind != "" {
 			f.Degrades = f.Degrades && len(s) > 1 // a lone node has no other to be compared with, or to take its work
 			f.Node, f.What = a.Node, fmt.Sprintf("node %d %s.", a.Node, f.What)
 			findings = append(findings, f)
@@ -107,7 +107,7 @@ func (s Survey) Faults() (findings []Finding) {
 }
 
 // slowness returns at most one finding, a cause before its effects: a node that stalls has slow syncs too, and its peers judge it slow.
-func (a Answer) slowness(usualShare float64, usualSync time.Duration) Finding {
+func (a Answer) slowness(usualShare float64, usualMedian, usualP90 time.Duration) Finding {
 	const (
 		checkMachine = "Look on its machine for a CPU quota, swapping, a busy neighbour, or something that stops the process. Drain it if that goes on."
 		checkDisk    = "Look for another user of that disk, a limit on its operations, or a failing device. Drain the node if that goes on."
@@ -121,9 +121,12 @@ func (a Answer) slowness(usualShare float64, usualSync time.Duration) Finding {
 		return Finding{Kind: Stalling, Remedy: checkMachine, Degrades: share >= max(graveShare, graveFactor*usualShare) && stalls.SinceLast < graveSinceLast,
 			What: fmt.Sprintf("stalls: it did not run for about %.0f%% of the last %v, up to %v at a time, against %.0f%% on other nodes",
 				100*share, stallWindow, brief(stalls.Longest), 100*usualShare)}
-	case a.Syncs >= minSyncs && a.SyncP90 >= max(minSync, outlierFactor*usualSync):
-		return Finding{Kind: SlowDisk, Remedy: checkDisk, Degrades: usualSync > 0 && a.SyncP50 >= max(minSync, graveFactor*usualSync),
-			What: fmt.Sprintf("has a slow disk: one sync in ten takes %v, against %v on other nodes", brief(a.SyncP90), brief(usualSync))}
+	case a.Syncs >= minSyncs && a.SyncP50 >= max(minSync, outlierFactor*usualMedian): // which shows even if all disks have long tails
+		return Finding{Kind: SlowDisk, Remedy: checkDisk, Degrades: usualMedian > 0 && a.SyncP50 >= graveFactor*usualMedian,
+			What: fmt.Sprintf("has a slow disk: half of its syncs take %v, against %v on other nodes", brief(a.SyncP50), brief(usualMedian))}
+	case a.Syncs >= minSyncs && a.SyncP90 >= max(minSync, outlierFactor*usualP90):
+		return Finding{Kind: SlowDisk, Remedy: checkDisk,
+			What: fmt.Sprintf("has a slow disk: one sync in ten takes %v, against %v on other nodes", brief(a.SyncP90), brief(usualP90))}
 	case stalls.Longest >= minSilence:
 		return Finding{Kind: Silent, Remedy: checkMachine, What: fmt.Sprintf("was silent for %v within the last %v", brief(stalls.Longest), stallWindow)}
 	case a.Syncing >= minSilence:

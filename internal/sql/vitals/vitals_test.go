@@ -56,18 +56,20 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 		all, one func(*Answer)
 		want     []string
 	}{
-		"nothing":          {},
-		"a CPU quota":      {one: stall(80*ms, 100*ms), want: []string{"stalling node 7 true"}},
-		"short bursts":     {one: stall(400*ms, 4*time.Second), want: []string{"stalling node 7 false"}},
-		"many bursts":      {one: stall(400*ms, time.Second), want: []string{"stalling node 7 true"}},
-		"long bursts":      {one: stall(2*time.Second, 4*time.Second), want: []string{"stalling node 7 true"}},
-		"all starved":      {all: func(a *Answer) { a.Stalls = stalled(random, 80*ms, 100*ms) }},
-		"one pause":        {one: func(a *Answer) { a.Stalls = Stalls{1, 20 * time.Second, 20 * time.Second, 0} }, want: []string{"silent node 7 false"}},
-		"past stalls":      {one: func(a *Answer) { a.Stalls = Stalls{9, 20 * time.Second, ms, graveSinceLast} }, want: []string{"stalling node 7 false"}},
-		"no answer":        {one: func(a *Answer) { a.Report = nil }, want: []string{"silent node 7 true"}},
-		"a slow disk":      {one: func(a *Answer) { a.SyncP50, a.SyncP90 = 200*ms, 300*ms }, want: []string{"slow disk 7 true"}},
+		"nothing":      {},
+		"a CPU quota":  {one: stall(80*ms, 100*ms), want: []string{"stalling node 7 true"}},
+		"short bursts": {one: stall(400*ms, 4*time.Second), want: []string{"stalling node 7 false"}},
+		"many bursts":  {one: stall(400*ms, time.Second), want: []string{"stalling node 7 true"}},
+		"long bursts":  {one: stall(2*time.Second, 4*time.Second), want: []string{"stalling node 7 true"}},
+		"all starved":  {all: func(a *Answer) { a.Stalls = stalled(random, 80*ms, 100*ms) }},
+		"one pause":    {one: func(a *Answer) { a.Stalls = Stalls{1, 20 * time.Second, 20 * time.Second, 0} }, want: []string{"silent node 7 false"}},
+		"past stalls":  {one: func(a *Answer) { a.Stalls = Stalls{9, 20 * time.Second, ms, graveSinceLast} }, want: []string{"stalling node 7 false"}},
+		"no answer":    {one: func(a *Answer) { a.Report = nil }, want: []string{"silent node 7 true"}},
+		"a slow disk":  {one: func(a *Answer) { a.SyncP50, a.SyncP90 = 200*ms, 300*ms }, want: []string{"slow disk 7 true"}},
+		"a slow disk among noisy ones": {want: []string{"slow disk 7 true"}, all: func(a *Answer) { a.SyncP90 = 40 * ms },
+			one: func(a *Answer) { a.SyncP50, a.SyncP90, a.JudgedSlow = 60*ms, 100*ms, true }},
 		"a few slow syncs": {one: func(a *Answer) { a.SyncP90, a.JudgedSlow = 90*ms, true }, want: []string{"slow disk 7 false"}},
-		"all slow disks":   {all: func(a *Answer) { a.SyncP90 = 90 * ms }},
+		"all slow disks":   {all: func(a *Answer) { a.SyncP50, a.SyncP90 = 60*ms, 90*ms }},
 		"a hung disk":      {one: func(a *Answer) { a.Syncs, a.Syncing = 0, time.Minute }, want: []string{"slow disk 7 false"}},
 		"a slow network":   {one: func(a *Answer) { a.JudgedSlow = true }, want: []string{"slow node 7 false"}},
 		"a cut link":       {one: func(a *Answer) { a.CutLinks = []base.NodeID{9} }, want: []string{"cut link 7 true"}},
@@ -81,7 +83,7 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 		var survey Survey
 		for id := range 400 {
 			rates := shard.Rates{Shard: base.ShardID(id + 1), Reads: 2000 + random.IntN(2000), Writes: 500 + random.IntN(500)}
-			a := Answer{base.NodeID(id + 1), &Report{Syncs: 1000, SyncP90: time.Duration(1+random.IntN(15)) * ms, Traffic: shard.Traffic{Shards: []shard.Rates{rates}}}}
+			a := Answer{base.NodeID(id + 1), &Report{Syncs: 1000, SyncP50: ms, SyncP90: time.Duration(1+random.IntN(15)) * ms, Traffic: shard.Traffic{Shards: []shard.Rates{rates}}}}
 			if c.all != nil {
 				c.all(&a)
 			}
