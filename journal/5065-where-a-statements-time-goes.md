@@ -32,7 +32,16 @@ Three nodes ran the benchmark's mix for 40 s, on cores that were far overloaded.
 | Update of a status | 21 | 321 s | 234 s |
 | Read by seller | 7 | 104 s | 112 s |
 
-The cost to ordinary statements is still to be measured.
+What it costs, in CPU time on a crowded machine, with the old and the new code in turn. A request makes about two waits and one record, and takes about 100 µs.
+
+| | Before | After | The differences |
+|---|---|---|---|
+| A wait (`BenchmarkStage`), five pairs | 107 to 194 ns | 149 to 272 ns | 38 to 78 ns. A sixth pair had 104 and 970, which we cannot explain. |
+| A record (`BenchmarkRecord`), three pairs | 150 to 161 ns | 189 to 254 ns | 28 to 102 ns |
+
+That is 0.1 to 0.3% of a request. In the three nodes' profiles of that run, of 1,547 samples, the timers had 7 and all of the statistics 7, with their older parts.
+The vitals of [5060](5060-name-the-culprit.md) had 3, or 0.2%, with `status` run six times in 30 s. Their counting of keys had none, and takes 7 ns a read in `BenchmarkCount`.
+The nodes were starved, at some 400 µs a statement, so the shares on a quiet machine may be a few times those. No throughput was compared.
 
 ## Limits
 

@@ -26,8 +26,9 @@ const (
 	minSilence = time.Second
 
 	// Stalls are beyond doubt if they go on, and take graveShare of the time, and graveFactor times the others' share.
-	// So is a slow disk if half of its syncs take graveFactor times the others' median.
+	// So is a slow disk if half of its syncs take graveFactor times the others' median, and there have been enough for graveSyncing.
 	graveShare, graveFactor, graveSinceLast = 0.15, 10, 5 * time.Second
+	graveSyncing                            = 3 * time.Second
 )
 
 // A Kind is a kind of cause.
@@ -122,7 +123,8 @@ func (a Answer) slowness(usualShare float64, usualMedian, usualP90 time.Duration
 			What: fmt.Sprintf("stalls: it did not run for about %.0f%% of the last %v, up to %v at a time, against %.0f%% on other nodes",
 				100*share, stallWindow, brief(stalls.Longest), 100*usualShare)}
 	case a.Syncs >= minSyncs && a.SyncP50 >= max(minSync, outlierFactor*usualMedian): // which shows even if all disks have long tails
-		return Finding{Kind: SlowDisk, Remedy: checkDisk, Degrades: usualMedian > 0 && a.SyncP50 >= graveFactor*usualMedian,
+		lasts := time.Duration(a.Syncs)*a.SyncP50 >= graveSyncing
+		return Finding{Kind: SlowDisk, Remedy: checkDisk, Degrades: lasts && usualMedian > 0 && a.SyncP50 >= graveFactor*usualMedian,
 			What: fmt.Sprintf("has a slow disk: half of its syncs take %v, against %v on other nodes", brief(a.SyncP50), brief(usualMedian))}
 	case a.Syncs >= minSyncs && a.SyncP90 >= max(minSync, outlierFactor*usualP90):
 		return Finding{Kind: SlowDisk, Remedy: checkDisk,

@@ -68,11 +68,12 @@ func TestOnlyTheCulpritAmong400NodesIsNamed(t *testing.T) {
 		"a slow disk":  {one: func(a *Answer) { a.SyncP50, a.SyncP90 = 200*ms, 300*ms }, want: []string{"slow disk 7 true"}},
 		"a slow disk among noisy ones": {want: []string{"slow disk 7 true"}, all: func(a *Answer) { a.SyncP90 = 40 * ms },
 			one: func(a *Answer) { a.SyncP50, a.SyncP90, a.JudgedSlow = 60*ms, 100*ms, true }},
-		"a few slow syncs": {one: func(a *Answer) { a.SyncP90, a.JudgedSlow = 90*ms, true }, want: []string{"slow disk 7 false"}},
-		"all slow disks":   {all: func(a *Answer) { a.SyncP50, a.SyncP90 = 60*ms, 90*ms }},
-		"a hung disk":      {one: func(a *Answer) { a.Syncs, a.Syncing = 0, time.Minute }, want: []string{"slow disk 7 false"}},
-		"a slow network":   {one: func(a *Answer) { a.JudgedSlow = true }, want: []string{"slow node 7 false"}},
-		"a cut link":       {one: func(a *Answer) { a.CutLinks = []base.NodeID{9} }, want: []string{"cut link 7 true"}},
+		"a disk's bad moment": {one: func(a *Answer) { a.Syncs, a.SyncP50, a.SyncP90 = 12, 60*ms, 90*ms }, want: []string{"slow disk 7 false"}},
+		"a few slow syncs":    {one: func(a *Answer) { a.SyncP90, a.JudgedSlow = 90*ms, true }, want: []string{"slow disk 7 false"}},
+		"all slow disks":      {all: func(a *Answer) { a.SyncP50, a.SyncP90 = 60*ms, 90*ms }},
+		"a hung disk":         {one: func(a *Answer) { a.Syncs, a.Syncing = 0, time.Minute }, want: []string{"slow disk 7 false"}},
+		"a slow network":      {one: func(a *Answer) { a.JudgedSlow = true }, want: []string{"slow node 7 false"}},
+		"a cut link":          {one: func(a *Answer) { a.CutLinks = []base.NodeID{9} }, want: []string{"cut link 7 true"}},
 		"a hot row": {want: []string{"hot key 7 false", "hot shard 7 false"}, one: func(a *Answer) {
 			a.Traffic.Read, a.Traffic.Shards[0].Reads = []shard.KeyRate{{Key: key, Rate: 23_000}}, 26_000
 		}},
