@@ -210,6 +210,7 @@ This page is generated. [README.md](README.md) says how.
 | [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | current. It changes [250](250-bulk-work-in-a-worker-process.md), and builds on [4780](4780-workers-copy-the-files.md) |
 | [4783](4783-a-load-does-not-wait-for-its-slowest-copy.md) | A load ends soon after a majority has its files, and the other copies go on behind it | current. It changes [78](078-build-sst-files-on-one-replica.md) |
 | [4790](4790-where-a-builds-cpu-goes.md) | Write tables in aligned pieces, report by work done, and touch less memory | current. It follows [2140](2140-a-sample-sort-and-short-loops.md) and [4782](4782-workers-shuffle-through-files-and-feeds.md) |
+| [4791](4791-remember-a-predicates-verdicts.md) | A build remembers a predicate's verdict on each value of its column | current. It follows [4790](4790-where-a-builds-cpu-goes.md) |
 | [4830](4830-race-the-tail-of-a-phase.md) | Race the last nodes of a phase early, and poll them directly | current. It adds to [175](175-race-a-slow-machines-tasks.md) |
 
 ### Bugs that independent checks found
@@ -542,6 +543,7 @@ This page is generated. [README.md](README.md) says how.
 | [3365](3365-skip-locked-passes-an-overdue-commit.md) | A scan with SKIP LOCKED waited for an overdue commit | current |
 | [3385](3385-one-cut-link.md) | One cut link fails statements | superseded by [4861](4861-a-detour-around-a-cut-link.md) |
 | [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
+| [4871](4871-a-read-gives-up-as-its-later-lock-would.md) | A read gives up as its later lock would | current |
 
 ## Foreign keys and constraints
 
@@ -1252,6 +1254,7 @@ This page is generated. [README.md](README.md) says how.
 | [4202](4202-contain-a-panic-by-where-it-arises.md) | Contain a panic by where it arises | current |
 | [4641](4641-a-breaker-for-each-shard.md) | A gateway refuses at once for a shard that is known to be down | current |
 | [4863](4863-refuse-only-once-callers-give-up.md) | An overloaded shard or row refuses work, but only once its callers give up | current |
+| [4870](4870-what-an-overload-still-wasted.md) | What an overloaded row and shard still wasted | current |
 
 ### Bugs that independent checks found
 
@@ -1331,7 +1334,9 @@ This page is generated. [README.md](README.md) says how.
 | [2022](2022-a-console-that-shows-only-what-it-knows.md) | A console that shows only what it knows | current |
 | [4001](4001-two-tools-guessed-what-their-user-meant.md) | A tool does not go on with a default where its user has said something else | current |
 | [4864](4864-ready-fails-only-for-a-nodes-own-fault.md) | `/ready` fails for a node's own fault, and for no other | current |
-| [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current |
+| [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current, but for `slow` and the exit status, which [5066](5066-five-incidents.md) has |
+| [5065](5065-where-a-statements-time-goes.md) | Each connection adds up its waits, and each minute keeps a weighted few | current |
+| [5066](5066-five-incidents.md) | Five incidents, and what makes a node slow | current. It replaces two rows of [5060](5060-name-the-culprit.md): when the cluster is degraded, and where `slow` is |
 
 ### Bugs that independent checks found
 
