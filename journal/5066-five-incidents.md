@@ -21,7 +21,7 @@ The miss was a fault of the design. Each node reported a table only from 50,000 
 The test of 400 nodes had missed that, since it made up the reports. Now a node reports any rate, and the sum must reach 20,000.
 
 The second round ran all six clusters at once on three cores, beside other tests on the same disk. The slow disk was then named in only **3 of 4** readings. In the fourth the others' p90 was 50 ms, and `status` said only that the node was slow.
-So a disk is now judged by its median first, which a neighbour's bursts leave alone. DISK
+So a disk is now judged by its median first, which a neighbour's bursts leave alone. It was then named in 8 of 8 readings, with exit 1, and the sound cluster had no finding. But the machine was quieter by then, so only a made-up survey tests the noisy case.
 
 To name the query, each gateway notes the last statement that read 1,000 rows of a table in sequence, and ten times what it returned. The finding has the one that most nodes name.
 
