@@ -49,3 +49,4 @@ The nodes were starved, at some 400 µs a statement, so the shares on a quiet ma
 - An update that runs at its row's shard waits for the lock within its commit, and shows that as `commit`. `EXPLAIN ANALYZE` never runs an update that way.
 - `shards` includes the node's own. A read that runs beside a round counts as `quorum` until that ends.
 - Percentiles are within a bucket of 19%, from 50 µs to a minute, and are since the last reset.
+- The scan under an `UPDATE`, a `DELETE` or an aggregate that runs on the shards is no operator of its own, so its time is in that of its parent.
