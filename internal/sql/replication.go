@@ -31,6 +31,9 @@ func (s *Session) Replicate(ctx context.Context, sender *replication.Sender, tex
 	if err == nil {
 		err = s.block.checkAllowed(new(pg.Node))
 	}
+	if err == nil && s.Encoding() != nil {
+		err = pgerr.Unsupported("replication with a client_encoding other than UTF8")
+	}
 	if err != nil {
 		return err
 	}

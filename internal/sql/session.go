@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/settings"
+	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -149,6 +150,9 @@ func (s *Session) ParseText(t datum.Type, text string) (datum.Datum, error) {
 	}
 	return datum.ParseText(t, text, s.Location())
 }
+
+// Encoding returns the client's, or nil for UTF-8.
+func (s *Session) Encoding() *charset.Charset { return s.settings.Planner.Encoding }
 
 // Styles returns those of the session's results.
 func (s *Session) Styles() datum.Styles { return s.settings.Planner.Styles }

@@ -67,9 +67,11 @@ func (g generator) search(depth int) string {
 	case 1:
 		return "numbers" + pick(g, " @> ", " <@ ", " && ") + g.numbers() + pick(g, "", " AND n > 0", " AND n = 2")
 	case 2, 3:
-		return pick(g, "doc", "paths", "doc -> 'a'") + " @> " + quote(g.json(g.IntN(3)))
+		document := func() string { return quote(g.json(g.IntN(3))) }
+		several := "(ARRAY[" + g.list(3, ", ", func() string { return pick(g, document(), document(), "NULL") }) + "]::jsonb[])"
+		return pick(g, "doc", "paths", "doc -> 'a'") + pick(g, " @> "+document(), " @> "+document(), " @> ANY "+several, pick(g, " @> ALL ", " <@ ANY ")+several)
 	case 4:
-		return pick(g, "doc", "doc -> 'a'") + pick(g, " ? "+quote(g.tag()), ` ? E'q"\n'`, " ?| "+g.tags(), " ?& "+g.tags())
+		return pick(g, "doc", "doc -> 'a'") + pick(g, " ? "+quote(g.tag()), ` ? E'q"\n'`, " ?| "+g.tags(), " ?& "+g.tags(), " ? ANY ("+g.tags()+")")
 	case 5:
 		like := quote(pick(g, "%", "%", "") + pattern("%", "_", `\c`, "-") + pick(g, "%", "%", ""))
 		return "body" + pick(g, " LIKE "+like, " ILIKE "+like, " ILIKE ANY (ARRAY["+like+", '%dog%', NULL])", " = "+quote(g.word()))
@@ -79,7 +81,8 @@ func (g generator) search(depth int) string {
 		word := quote(g.list(2, " ", g.word))
 		return pick(g, "body % "+word, word+" <% body", "body <% "+word, "body %>> "+word, "similarity(body, "+word+") >= "+pick(g, "0", "0.1", "0.5", "1"))
 	case 8, 9:
-		return pick(g, "words @@ "+quote(g.textQuery(2)), "to_tsquery('english', "+quote(g.textQuery(2))+") @@ to_tsvector('english', body)")
+		return pick(g, "words @@ "+quote(g.textQuery(2)), "words @@ ANY (ARRAY["+quote(g.textQuery(2))+", "+quote(g.textQuery(1))+", NULL]::tsquery[])",
+			"body ~* ANY ('{dog,NULL,f.t}')", "to_tsquery('english', "+quote(g.textQuery(2))+") @@ to_tsvector('english', body)")
 	case 10:
 		return pick(g, "n = 1", "n IN (0, 2, NULL)", "n = ANY ('{1,3}')", "part = 1", "part = 2 AND id > 100", "id % 2 = 0", "id = 7", "tags && NULL")
 	case 11:
@@ -117,6 +120,11 @@ func TestSearchesEqualTableScans(t *testing.T) {
 	conn.Do("ANALYZE d")
 	for _, columns := range []string{"*", "count(*)", "sum(n)"} {
 		if plan := strings.Join(conn.Rows("EXPLAIN ANALYZE SELECT "+columns+" FROM d WHERE tags @> '{absent}'"), "\n"); !strings.Contains(plan, " entries=0 ") {
+			t.Errorf("a search that finds nothing has read rows:\n%s", plan)
+		}
+	}
+	for _, condition := range []string{"tags @> '{absent}' OR id = -1", `doc @> ANY ('{"[77]", "[78]"}')`} {
+		if plan := strings.Join(conn.Rows("EXPLAIN ANALYZE SELECT * FROM d WHERE "+condition), "\n"); !strings.Contains(plan, " entries=0 ") {
 			t.Errorf("a search that finds nothing has read rows:\n%s", plan)
 		}
 	}

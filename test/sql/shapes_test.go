@@ -49,7 +49,12 @@ func shapedQuery(g generator) string {
 	}
 	where := "(" + g.list(3, ") OR (", arm) + ")"
 	rarely := pick(g, "true", "true", "c > 200", where)
-	switch g.IntN(7) {
+	switch g.IntN(8) {
+	case 7: // which of the rows that tie has which number is open, so only the key is shown
+		key, bound := pick(g, "a", "day", "c % 7", "flag"), fmt.Sprint(g.IntN(40)-3)
+		calls := pick(g, "row_number", "rank", "dense_rank") + "() OVER w AS n, " + pick(g, "rank() OVER w", "dense_rank() OVER w", "count(*) OVER w", "count(*) OVER ()")
+		return fmt.Sprint("SELECT * FROM (SELECT ", key, ", ", calls, " FROM t WHERE ", rarely, " WINDOW w AS (ORDER BY ", key, direction(), ")) r WHERE ",
+			pick(g, "n <= "+bound, "n < "+bound, "n = "+bound, bound+" >= n", "n BETWEEN 3 AND "+bound, "n <= NULL::int"), pick(g, "", " AND n % 2 = 0"), " ORDER BY 1, 2, 3")
 	case 0:
 		return "SELECT id, s FROM t WHERE " + where + " ORDER BY s"
 	case 1:
@@ -72,7 +77,7 @@ func shapedQuery(g generator) string {
 		"SELECT id FROM t WHERE id < 150 AND "+pick(g, "", "NOT")+" EXISTS (SELECT FROM "+few+" WHERE "+on+") ORDER BY 1")
 }
 
-// The reference reads copies of the tables, which have no indexes and no shards, and cannot see into the ORs of its joins.
+// The reference reads copies of the tables, which have no indexes and no shards, and cannot see into the ORs of its joins or the bounds of its ranks.
 func TestEverydayShapesOfQueries(t *testing.T) {
 	t.Parallel()
 	conn, g := startWithShapedTables(t), generator{rand.New(rand.NewPCG(*seed, 2))}
@@ -87,7 +92,7 @@ func TestEverydayShapesOfQueries(t *testing.T) {
 		conn.Do(zone)
 		reference.Do(zone)
 		sql := strings.NewReplacer("«", "(", "»", ")").Replace(query)
-		want := reference.Rows("WITH t AS MATERIALIZED (TABLE t), u AS MATERIALIZED (TABLE u) " + strings.NewReplacer("«", "coalesce(", "»", ", false)").Replace(query))
+		want := reference.Rows("WITH t AS MATERIALIZED (TABLE t), u AS MATERIALIZED (TABLE u) " + strings.NewReplacer("«", "coalesce(", "»", ", false)", "WHERE n ", "WHERE n + 0 ", ">= n", ">= n + 0").Replace(query))
 		plan := strings.Join(conn.Rows("EXPLAIN "+sql), "\n")
 		if got := conn.Rows(sql); !slices.Equal(got, want) {
 			t.Fatalf("%s; %s\n%s\n got %v\nwant %v", zone, sql, plan, got, want)
@@ -110,6 +115,8 @@ func TestEverydayShapesOfQueries(t *testing.T) {
 		"SELECT s FROM t WHERE at > timestamptz '2024-11-14 20:00+00'",
 		"SELECT t.id, t.s, count(u.id) FROM t LEFT JOIN u ON u.a = t.id GROUP BY 1 ORDER BY 1 LIMIT 20",
 		"SELECT t.id, count(u.id) FROM t LEFT JOIN u ON u.a = t.id GROUP BY 1 ORDER BY at DESC, id LIMIT 20",
+		"SELECT id FROM (SELECT id, row_number() OVER (ORDER BY at) AS n FROM t) r WHERE n BETWEEN 11 AND 20",
+		"SELECT id FROM (SELECT id, rank() OVER (ORDER BY day DESC) AS n FROM t) r WHERE n = 1",
 		"EXECUTE optional (5, NULL)",
 		"EXECUTE optional (NULL, 5)",
 	} {

@@ -136,14 +136,23 @@ func connectToPostgres(t *testing.T, dsn string) *pgx.Conn {
 }
 
 func TestTimesAreReadAsInPostgres(t *testing.T) {
+	compareTimes(t, "MDY", 100_000, datum.Date, datum.Time, datum.Timestamp, datum.TimestampTZ, datum.Interval)
+}
+
+func TestTimesAreReadDayFirstAsInPostgres(t *testing.T) {
+	compareTimes(t, "DMY", 10_000, datum.Date, datum.Time, datum.Timestamp, datum.TimestampTZ)
+}
+
+func compareTimes(t *testing.T, order string, texts int, kinds ...datum.Kind) {
 	t.Parallel()
-	const texts, zoneName = 100_000, "America/New_York"
-	dsn := testcluster.Postgres(t, "-c", "timezone="+zoneName)
+	const zoneName = "America/New_York"
+	dsn := testcluster.Postgres(t, "-c", "timezone="+zoneName, "-c", "datestyle="+order)
 	zone, err := datum.LoadZone(zoneName)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, kind := range []datum.Kind{datum.Date, datum.Time, datum.Timestamp, datum.TimestampTZ, datum.Interval} {
+	zone = datetime.WithOrder(zone, order == "DMY")
+	for _, kind := range kinds {
 		t.Run(kind.Type().String(), func(t *testing.T) {
 			t.Parallel()
 			random, inputs := rand.New(rand.NewPCG(*timeSeed, uint64(kind))), make([]string, texts)

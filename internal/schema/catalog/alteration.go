@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -81,7 +82,16 @@ func (a *Alteration) Fold(env *expr.Env, t *Table) (err error) {
 	for i := 0; i < len(a.Asserts) && err == nil; i++ {
 		a.Asserts[i].Expr, err = foldAssert(env, a.Asserts[i].Expr)
 	}
+	if err == nil && datetime.IsDayFirst(env.Zone) && a.parsesTime() { // the stored expressions keep only the zone's rules
+		return pgerr.Unsupported("casting a table's texts to dates in ALTER TABLE under the DateStyle DMY").
+			WithHint("Use to_date(value, 'DD/MM/YYYY') or to_timestamp, or SET DateStyle = MDY if the texts begin with the year.")
+	}
 	return err
+}
+
+func (a *Alteration) parsesTime() bool {
+	return slices.ContainsFunc(slices.Concat(a.Defaults, a.Conversions), func(c Conversion) bool { return c.Value.ParsesTime() }) ||
+		slices.ContainsFunc(a.Asserts, func(c Check) bool { return c.Expr.ParsesTime() })
 }
 
 // foldAssert lets a row meet a check on now() at the statement's time, or else at the time of whoever judges it.

@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -426,7 +427,11 @@ func (b *Binder) repeat(subtrees []*expr.Expr) error {
 // literal reads the text of a constant.
 func (b *Binder) literal(t datum.Type, text string) (*expr.Expr, error) {
 	b.UsedLabels = b.UsedLabels.with(t)
-	d, err := datum.ParseTextAt(b.Labels.of(t), text, b.Zone, b.Now)
+	zone := b.Zone
+	if b.Pins.isStored { // a text that was written with the day first has been spelled out
+		zone = datetime.WithOrder(zone, false)
+	}
+	d, err := datum.ParseTextAt(b.Labels.of(t), text, zone, b.Now)
 	if t.Enum != nil {
 		b.Meaning.Add(Referent{Object: catalog.TableID(t.Enum.ID), Name: d.Text()})
 	}

@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -229,7 +230,9 @@ func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, 
 	}
 	if !isComparison {
 		call, err := s.Apply(symbol, matchers, args)
-		if err != nil {
+		if pgerr.Is(err, pgerr.UndefinedFunction) && !strings.Contains(symbol, "~") { // only some overloads of the others are quantified
+			return nil, pgerr.Unsupported("the operator %s with ANY or ALL on these types", symbol)
+		} else if err != nil {
 			return nil, err
 		}
 		return s.underCollation(call, []*pg.Node{n.Lexpr, n.Rexpr})

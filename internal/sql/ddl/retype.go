@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -162,7 +163,7 @@ func (a *alterer) checkNarrowed(old, sequence *catalog.Sequence) error {
 // keepsValues reports whether a conversion leaves every value of a column as it is stored, in rows and in keys.
 func (a *alterer) keepsValues(value *expr.Expr, slot int) bool {
 	for ; value.Op == expr.Cast; value = value.Args[0] {
-		if !widens(value.Args[0].Type, value.Type, a.Env.Zone.String() == "UTC") {
+		if !widens(value.Args[0].Type, value.Type, datetime.ZoneName(a.Env.Zone) == "UTC") {
 			return false
 		}
 	}

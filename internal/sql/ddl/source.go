@@ -94,7 +94,7 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 	binder.Functions, binder.KeepsRowTypes, binder.Meaning = c.System.Functions, true, new(bind.Meaning)
 	instants, literals := timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
-		instants.note(location, text, value)
+		instants.note(location, text, value, binder.Zone)
 		literals.note(location, text, value)
 	}
 	spellOutCalls := c.noteCalls(binder, names)

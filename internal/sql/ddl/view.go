@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -73,7 +74,7 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
 	binder, instants, names := c.newTableBinder(), timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
-		instants.note(location, text, value)
+		instants.note(location, text, value, binder.Zone)
 		names.note(location, text, value)
 		if enum := value.Type.Enum; enum != nil { // it may stand where no column is read, as in the select list of an EXISTS
 			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
@@ -112,7 +113,7 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	return view.CheckColumns()
 }
 
-// timeLiterals has the literals of a query that are read as timestamptz, or have a word such as "now", each in a form that
+// timeLiterals has the literals of a query that are read as timestamptz or with the day first, or have a word such as "now", each in a form that
 // says just what it means. A view stores that form, so that it means no other time in another zone or on another day.
 type timeLiterals map[writtenLiteral]string
 
@@ -122,8 +123,9 @@ type writtenLiteral struct {
 	text     string
 }
 
-func (z timeLiterals) note(location int32, text string, value *expr.Expr) {
-	if value.Type.Elem().Is(datum.TimestampTZ) || datum.IsRelative(value.Type, text) {
+func (z timeLiterals) note(location int32, text string, value *expr.Expr, zone *time.Location) {
+	isDayFirst := datetime.IsDayFirst(zone) && datum.Date <= value.Type.Kind && value.Type.Kind <= datum.TimestampTZ
+	if isDayFirst || value.Type.Elem().Is(datum.TimestampTZ) || datum.IsRelative(value.Type, text) {
 		z[writtenLiteral{location, text}] = string(datum.AppendText(nil, value.Type, value.Value, time.UTC))
 	}
 }

@@ -1,16 +1,17 @@
 package pgwire
 
 import (
+	"bytes"
 	"context"
 	"io"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/text/encoding/charmap"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql"
 	"ledgerline/internal/sql/pgwire/copydata"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
 )
 
@@ -136,7 +137,7 @@ func (c *conn) CopyOut(options *plan.Copy) (sql.CopyWriter, error) {
 type copySink struct {
 	conn     *conn
 	encoder  *copydata.Encoder
-	encoding *charmap.Charmap
+	encoding *charset.Charset
 }
 
 func (s *copySink) Row(row []datum.Datum) error {
@@ -154,8 +155,8 @@ func (s *copySink) Close() error {
 
 func (s *copySink) sendData(data []byte) (err error) {
 	if s.encoding != nil {
-		if data, err = s.encoding.NewEncoder().Bytes(data); err != nil {
-			return pgerr.New(pgerr.UntranslatableCharacter, "a character has no equivalent in the encoding %q", s.encoding)
+		if data, err = s.encoding.Encode(bytes.Clone(data)); err != nil {
+			return err
 		}
 	}
 	if len(data) > 0 {

@@ -3,7 +3,9 @@ package pgwire
 import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/notify"
+	"ledgerline/internal/value/charset"
 )
 
 // Notifications go out only between a session's transactions. Its own goroutine is then waiting for the client, so another writes them.
@@ -18,16 +20,18 @@ func (c *conn) pauseNotifications() {
 func (c *conn) resumeNotifications() {
 	if listener := c.session.Listener(); listener != nil && c.idle {
 		_ = c.flush() // a failure ends the connection
-		listener.Resume(c.sendNotifications)
+		encoding := c.encoding()
+		listener.Resume(func(items []*notify.Notification) { c.sendNotifications(items, encoding) })
 	}
 }
 
-func (c *conn) sendNotifications(items []*notify.Notification) {
+// sendNotifications puts a warning in place of one that the encoding cannot hold.
+func (c *conn) sendNotifications(items []*notify.Notification, encoding *charset.Charset) {
 	c.control.writing.Lock()
 	defer c.control.writing.Unlock()
 	var out []byte
 	for i, n := range items {
-		out, _ = (&pgproto3.NotificationResponse{PID: uint32(n.PID), Channel: n.Name, Payload: n.Payload}).Encode(out)
+		out, _ = notification(n, encoding).Encode(out)
 		if len(out) < flushBytes && i < len(items)-1 {
 			continue
 		}
@@ -37,4 +41,15 @@ func (c *conn) sendNotifications(items []*notify.Notification) {
 		}
 		out = out[:0]
 	}
+}
+
+func notification(n *notify.Notification, encoding *charset.Charset) pgproto3.BackendMessage {
+	if encoding != nil {
+		if _, err := encoding.Encode([]byte(n.Name + n.Payload)); err != nil {
+			failure := pgerr.From(err)
+			return &pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: string(failure.Code),
+				Message: "a notification cannot be delivered: " + failure.Message}
+		}
+	}
+	return &pgproto3.NotificationResponse{PID: uint32(n.PID), Channel: encoding.Approximate(n.Name), Payload: encoding.Approximate(n.Payload)}
 }

@@ -90,7 +90,7 @@ func (c *conn) sendRowDescription(columns []plan.Column, origins []plan.Origin, 
 	start := c.begin('T')
 	out := binary.BigEndian.AppendUint16(c.out, uint16(len(columns)))
 	for i, column := range columns {
-		out = append(append(out, column.Name...), 0)
+		out = append(append(out, c.encoding().Approximate(column.Name)...), 0)
 		var origin plan.Origin
 		if i < len(origins) {
 			origin = origins[i]
@@ -108,7 +108,7 @@ func (c *conn) sendRowDescription(columns []plan.Column, origins []plan.Origin, 
 
 // Row implements sql.Client.
 func (c *conn) Row(row []datum.Datum) error {
-	start, zone := c.begin('D'), c.session.Location()
+	start, zone, encoding := c.begin('D'), c.session.Location(), c.session.Encoding()
 	out := binary.BigEndian.AppendUint16(c.out, uint16(len(row)))
 	for i, value := range row {
 		out = binary.BigEndian.AppendUint32(out, math.MaxUint32) // the length of NULL
@@ -123,6 +123,14 @@ func (c *conn) Row(row []datum.Datum) error {
 			out = datum.AppendStyled(out, t, value)
 		default:
 			out = datum.AppendText(out, t, value, zone)
+		}
+		if encoding != nil {
+			encoded, err := recode(c.columns[i].Type, c.formats.of(i) == pgproto3.BinaryFormat, out[from:], encoding.Encode)
+			if err != nil {
+				c.out = c.out[:start-1]
+				return err
+			}
+			out = append(out[:from], encoded...)
 		}
 		binary.BigEndian.PutUint32(out[from-4:], uint32(len(out)-from))
 	}
@@ -147,28 +155,28 @@ func (c *conn) Empty() error {
 
 // ParameterStatus implements sql.Client.
 func (c *conn) ParameterStatus(name, value string) {
-	c.send(&pgproto3.ParameterStatus{Name: name, Value: printable(value)})
+	c.send(&pgproto3.ParameterStatus{Name: name, Value: c.printable(value)})
 }
 
 // Notice implements sql.Client. It is sent at once, since a long wait may follow.
 func (c *conn) Notice(severity string, notice *pgerr.Error) {
-	c.send((*pgproto3.NoticeResponse)(response(severity, notice)))
+	c.send((*pgproto3.NoticeResponse)(c.response(severity, notice)))
 	_ = c.flush()
 }
 
-func response(severity string, e *pgerr.Error) *pgproto3.ErrorResponse {
+func (c *conn) response(severity string, e *pgerr.Error) *pgproto3.ErrorResponse {
 	return &pgproto3.ErrorResponse{
 		Severity:            severity,
 		SeverityUnlocalized: severity,
 		Code:                string(e.Code),
-		Message:             printable(e.Message),
-		Detail:              printable(e.Detail),
-		Hint:                printable(e.Hint),
-		Where:               printable(e.Where),
+		Message:             c.printable(e.Message),
+		Detail:              c.printable(e.Detail),
+		Hint:                c.printable(e.Hint),
+		Where:               c.printable(e.Where),
 		Routine:             e.Routine(),
-		TableName:           e.Table,
-		ColumnName:          e.Column,
-		ConstraintName:      e.Constraint,
+		TableName:           c.printable(e.Table),
+		ColumnName:          c.printable(e.Column),
+		ConstraintName:      c.printable(e.Constraint),
 		Position:            e.Position,
 	}
 }
@@ -178,3 +186,5 @@ func response(severity string, e *pgerr.Error) *pgproto3.ErrorResponse {
 func printable(text string) string {
 	return strings.ToValidUTF8(strings.ReplaceAll(text, "\x00", "\uFFFD"), "\uFFFD")
 }
+
+func (c *conn) printable(text string) string { return c.encoding().Approximate(printable(text)) }

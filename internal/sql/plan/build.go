@@ -264,9 +264,15 @@ func (p *planner) window(node *logical.Window, n need) relation {
 	dropsPartitions := func(e *expr.Expr) bool {
 		return p.sinks(e) && every(e.Columns(), func(id int) bool { return slices.Contains(partitioning, id) })
 	}
-	return p.filtered(n, dropsPartitions, func(n need) relation {
+	first := p.firstRanks(node, n.where)
+	return p.filtered(n, dropsPartitions, func(n need) (r relation) {
 		below := need{columns: n.columns, where: n.where}.reading(node.Exprs()...)
-		r := p.narrow(p.sorted(node.Input, keys, below), below.columns)
+		if first != nil {
+			r = p.build(first, below)
+		} else {
+			r = p.sorted(node.Input, keys, below)
+		}
+		r = p.narrow(r, below.columns)
 		window := &Window{Input: r.node, Width: r.width, Definition: *node}
 		window.Definition.Input = nil
 		window.Definition.Rewrite(func(e *expr.Expr) *expr.Expr { return p.lower(e, r.slots) })

@@ -43,7 +43,7 @@ func (p *planner) scanByArms(node *logical.Scan, n need, best path) (relation, b
 		var parts []relation
 		for _, arm := range or.Args {
 			r, path, kept := p.scanPath(node, need{columns: n.columns, where: slices.Concat(others, arm.Conjuncts())}, false)
-			if path.scan.IsFull() && path.scan.Index.Predicate == nil {
+			if path.scan.IsFull() && path.scan.Index.Predicate == nil && path.scan.Search == nil {
 				break
 			}
 			cost += path.expected

@@ -6,12 +6,12 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"golang.org/x/text/encoding/charmap"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
 )
 
@@ -31,7 +31,7 @@ type Copy struct {
 	Table    string
 	Columns  []Column
 	Format   CopyFormat
-	Encoding *charmap.Charmap // nil for UTF-8
+	Encoding *charset.Charset // nil for UTF-8
 
 	Delimiter, Quote, Escape            byte
 	Null                                string
@@ -44,7 +44,7 @@ func (p *planner) copy(s *pg.CopyStmt) (node Node, err error) {
 	if s.Filename != "" || s.IsProgram {
 		return nil, pgerr.Unsupported("COPY with a file or a program on the server").WithHint(`Use STDIN, STDOUT or psql's \copy.`)
 	}
-	c := &Copy{In: s.IsFrom, Table: s.Relation.GetRelname()}
+	c := &Copy{In: s.IsFrom, Table: s.Relation.GetRelname(), Encoding: p.Encoding}
 	if c.In {
 		node, err = p.copyIn(s, c)
 	} else {
@@ -149,6 +149,9 @@ func (c *Copy) setOptions(list []*pg.Node) error {
 		if err := c.setOption(item.GetDefElem()); err != nil {
 			return err
 		}
+	}
+	if c.Encoding != nil && c.Format == CopyBinary {
+		return errCopyEncoding(c.Encoding.Name)
 	}
 	c.Escape = cmp.Or(c.Escape, c.Quote)
 	return c.check()

@@ -34,6 +34,7 @@ import (
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/stats"
+	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -112,6 +113,7 @@ type Options struct {
 	ForwardReferences                       bool // a dump is being loaded: a view's literal may name what does not exist yet
 	ImpliedExtensions                       bool // every extension counts as created, as it did before wire.V7
 	Styles                                  datum.Styles
+	Encoding                                *charset.Charset // the client's, and so that of a COPY
 	Zone                                    *time.Location
 	// Now, unless it is nil, is when a literal such as 'now' is read. Otherwise that is left to each execution.
 	Now *time.Time

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"ledgerline/internal/base/postings"
 	"ledgerline/internal/schema/catalog"
@@ -41,6 +42,9 @@ var searchOperators = map[string][2]inverted.Operator{
 	"jsonb_exists": {inverted.HasKey}, "jsonb_exists_any": {inverted.HasAnyKey}, "jsonb_exists_all": {inverted.HasAllKeys}, "jsonb_contains": {inverted.Contains},
 	"~~": {inverted.Like}, "~~*": {inverted.Like}, "~": {inverted.Regexp}, "~*": {inverted.Regexp},
 	expr.QuantifiedName("~~", expr.Any): {inverted.Like}, expr.QuantifiedName("~~*", expr.Any): {inverted.Like},
+	expr.QuantifiedName("~", expr.Any): {inverted.Regexp}, expr.QuantifiedName("~*", expr.Any): {inverted.Regexp},
+	expr.QuantifiedName("@>", expr.Any): {inverted.Contains}, expr.QuantifiedName("?", expr.Any): {inverted.HasKey},
+	expr.QuantifiedName("@@", expr.Any): {inverted.Matches},
 }
 
 // similarities is searchOperators for the functions that are compared with a threshold.
@@ -76,7 +80,7 @@ func (s *Search) termOf(e *expr.Expr) (t term, ok bool) {
 			continue
 		}
 		t.key, t.op, t.operands = &s.keys[at], op, slices.Delete(slices.Clone(e.Args), side, side+1)
-		t.ofArray = t.operands[0].Type.Array && (op == inverted.Like || e.Op == expr.Any)
+		t.ofArray = t.operands[0].Type.Array && (e.Op == expr.Any || e.Op == expr.Call && strings.HasSuffix(e.Func.Name, expr.QuantifiedName("", expr.Any)))
 		if every(t.operands, func(operand *expr.Expr) bool { return !operand.Contains(isColumn) }) {
 			return t, true
 		}

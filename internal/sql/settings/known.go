@@ -14,7 +14,9 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 )
 
 // ServerVersion is the PostgreSQL version that Ledgerline reports. Drivers choose their SQL by it.
@@ -298,11 +300,13 @@ func fraction(_ *Values, value string) (string, error) {
 	return strconv.FormatFloat(number.Float(), 'g', -1, 64), nil
 }
 
-func timeZone(v *Values, value string) (_ string, err error) {
-	if v.Planner.Zone, err = datum.LoadZone(value); err != nil {
+func timeZone(v *Values, value string) (string, error) {
+	zone, err := datum.LoadZone(value)
+	if err != nil {
 		return "", err
 	}
-	return v.Planner.Zone.String(), nil
+	v.Planner.Zone = datetime.WithOrder(zone, datetime.IsDayFirst(v.Planner.Zone))
+	return zone.String(), nil
 }
 
 func minMessages(v *Values, value string) (string, error) {
@@ -371,12 +375,26 @@ func wideRows(v *Values, value string) (string, error) {
 	return value, err
 }
 
-// dateStyle refuses any other order of the fields, since 01/02/03 is always read with the month first.
-func dateStyle(_ *Values, value string) (string, error) {
+// dateStyle keeps the order of the fields unless the value names one. Dates are always printed in the ISO style.
+func dateStyle(v *Values, value string) (string, error) {
+	orders := map[string]string{"mdy": "MDY", "us": "MDY", "noneuro": "MDY", "noneuropean": "MDY", "dmy": "DMY", "euro": "DMY", "european": "DMY"}
+	var named string
 	for _, item := range listItems(value) {
-		if !slices.Contains([]string{"iso", "mdy", "us"}, item) {
+		switch order := orders[item]; {
+		case item == "iso":
+		case order == "":
 			return "", errUnsupported
+		case named != "" && named != order:
+			return "", errInvalid
+		default:
+			named = order
 		}
+	}
+	if named != "" {
+		v.Planner.Zone = datetime.WithOrder(v.Planner.Zone, named == "DMY")
+	}
+	if datetime.IsDayFirst(v.Planner.Zone) {
+		return "ISO, DMY", nil
 	}
 	return "ISO, MDY", nil
 }
@@ -408,12 +426,14 @@ func byteaOutput(v *Values, value string) (string, error) {
 	return value, err
 }
 
-// clientEncoding allows what needs no conversion.
-func clientEncoding(_ *Values, value string) (string, error) {
-	switch strings.ToUpper(strings.NewReplacer("-", "", "_", "", "'", "").Replace(value)) {
-	case "UTF8", "UNICODE":
+func clientEncoding(v *Values, value string) (string, error) {
+	encoding, known := charset.Named(value)
+	switch v.Planner.Encoding = encoding; {
+	case encoding != nil:
+		return encoding.Name, nil
+	case known:
 		return "UTF8", nil
-	case "SQLASCII":
+	case strings.EqualFold(strings.NewReplacer("-", "", "_", "", "'", "").Replace(value), "SQLASCII"): // which asks for no conversion
 		return "SQL_ASCII", nil
 	}
 	return "", errUnsupported

@@ -224,7 +224,8 @@ func (c *cluster) try(ctx context.Context, n *node, s step) (err error) {
 // sessionSettings undo what a connection string may have set, and would change or stop a COPY.
 const sessionSettings = `SET TimeZone = 'UTC'; SET statement_timeout = 0; SET search_path = public; SET ledgerline.copy_batch_rows = 0;
 	SET ledgerline.detach = off; SET enable_seqscan = on; SET enable_indexscan = off; SET enable_indexonlyscan = off;
-	SET default_transaction_read_only = off; SET idle_in_transaction_session_timeout = 0; SET IntervalStyle = postgres; SET bytea_output = hex`
+	SET default_transaction_read_only = off; SET idle_in_transaction_session_timeout = 0; SET IntervalStyle = postgres; SET bytea_output = hex;
+	SET client_encoding = 'UTF8'; SET DateStyle = 'ISO, MDY'`
 
 // turnOn turns on a setting that is for restores. An earlier release lacks the setting, and a user without
 // the right gets a plainer error from the next step.

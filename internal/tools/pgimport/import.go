@@ -141,7 +141,7 @@ func connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 		return nil, refusal{err}
 	}
 	maps.Copy(config.RuntimeParams, map[string]string{
-		"client_encoding": "UTF8", "timezone": "UTC", "datestyle": "ISO", "intervalstyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex",
+		"client_encoding": "UTF8", "timezone": "UTC", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex",
 		"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "row_security": "off",
 	})
 	return pgx.ConnectConfig(ctx, config)

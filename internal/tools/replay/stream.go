@@ -22,7 +22,7 @@ type LSN = pglogrepl.LSN
 // Connect opens a replication connection.
 func Connect(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
 	config = config.Copy()
-	config.RuntimeParams["replication"] = "database"
+	config.RuntimeParams["replication"], config.RuntimeParams["client_encoding"] = "database", "UTF8"
 	return pgconn.ConnectConfig(ctx, config)
 }
 

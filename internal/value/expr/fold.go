@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 )
 
 // Fold computes whatever in e is the same for every row of one execution:
@@ -260,5 +261,5 @@ func (e *Expr) zoneName() string {
 	if e.zone == nil {
 		return ""
 	}
-	return e.zone.String()
+	return datetime.ZoneName(e.zone)
 }

@@ -59,7 +59,7 @@ func (f *Func) Takes(count int) bool {
 }
 
 // NeedsSession reports whether e, even once it is folded, calls a function that only the gateway has.
-// So does a cast of a row's text to a time: if that is "now", it takes the time of the transaction.
+// So does a cast of a row's text to a time: it takes the order of the fields, and for "now" the time of the transaction.
 // An operand that has been taken out of its comparison stays there too, as it would lose its mark (compared.go).
 func (e *Expr) NeedsSession() bool {
 	if e != nil && e.compared && len(e.Columns()) > 0 {
@@ -69,7 +69,7 @@ func (e *Expr) NeedsSession() bool {
 		if part.Type.IsRowArray() {
 			return true
 		}
-		if part.Op == Cast && part.Args[0].Type.IsString() && datum.IsRelative(part.Type, "now") {
+		if part.Op == Cast && part.Args[0].Type.Elem().IsString() && datum.IsRelative(part.Type, "now") {
 			return len(part.Columns()) > 0
 		}
 		return part.Op == Call && part.Func.signature == "" && (part.Func.Volatility == Volatile || len(part.Columns()) > 0)
@@ -127,7 +127,8 @@ func Library() (all []*Func) {
 var builtins = index(arithmeticFunctions(), mathFunctions, stringFunctions, bytesFunctions,
 	patternFunctions, timeOperators, timeFunctions, genericFunctions,
 	arrayFunctions, regexpFunctions, collationFunctions, trigramFunctions, textSearchFunctions, templateFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions, routineFunctions,
-	makeFunctions, binFunctions, unaccentFunctions, hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
+	makeFunctions, binFunctions, unaccentFunctions, hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions,
+	quantifiedOperators(jsonFunctions, textSearchFunctions, stringFunctions, networkFunctions))
 
 type evalFunc = func(*Env, Args) (datum.Datum, error)
 

@@ -28,9 +28,6 @@ var patternFunctions = slices.Concat(matchOperators(datum.Text), matchOperators(
 
 type matcher = func(env *Env, s, pattern string) (bool, error)
 
-// QuantifiedName names the function behind a matching operator with ANY or ALL, such as LIKE ANY (array).
-func QuantifiedName(symbol string, quantifier Op) string { return symbol + "_" + symbols[quantifier] }
-
 func matchOperators(subject datum.Kind) (table []builtin) {
 	add := func(symbol string, match matcher) {
 		regular := " regexp"
@@ -39,7 +36,7 @@ func matchOperators(subject datum.Kind) (table []builtin) {
 		}
 		table = append(table, builtin{symbol + "(%s, text) bool" + regular, metered2(match)})
 		for _, quantifier := range []Op{Any, All} {
-			table = append(table, builtin{QuantifiedName(symbol, quantifier) + "(%s, text[]) bool nulls" + regular, quantifiedMatch(quantifier, match)})
+			table = append(table, builtin{QuantifiedName(symbol, quantifier) + "(%s, text[]) bool nulls" + regular, quantify(quantifier, metered2(match))})
 		}
 	}
 	for symbol, match := range map[string]matcher{
@@ -58,26 +55,6 @@ func matchOperators(subject datum.Kind) (table []builtin) {
 		})
 	}
 	return forKinds(table, subject)
-}
-
-func quantifiedMatch(quantifier Op, match matcher) evalFunc {
-	return func(env *Env, a Args) (_ datum.Datum, err error) {
-		if a.At(1).IsNull() {
-			return datum.Null, nil
-		}
-		v, mark := newTruthCombiner(quantifier == Any), env.held
-		for pattern := range a.At(1).Elements() {
-			truth := datum.Null
-			if !pattern.IsNull() && !a.At(0).IsNull() {
-				truth, err = result(match(env, a.At(0).Text(), pattern.Text()))
-			}
-			env.ReleaseTo(mark)
-			if err != nil || v.add(truth) {
-				break
-			}
-		}
-		return v.result, err
-	}
 }
 
 // like matches from the left. On a mismatch it lets the latest % take one more

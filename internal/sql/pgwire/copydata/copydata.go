@@ -39,7 +39,7 @@ type Memory interface {
 // are taken to be in zone, and words such as "today" to be said at now.
 func NewReader(source io.Reader, memory Memory, options *plan.Copy, zone *time.Location, now time.Time) sql.CopyReader {
 	if options.Encoding != nil {
-		source = options.Encoding.NewDecoder().Reader(source)
+		source = options.Encoding.Reader(source)
 	}
 	in := input{source: bufio.NewReaderSize(source, bufferBytes), memory: memory, options: options}
 	if options.Format == plan.CopyBinary {

@@ -142,7 +142,7 @@ func (r *lineReader) readFields() error {
 		err = r.splitText()
 	}
 	if r.options.Encoding != nil && bytes.ContainsRune(r.raw, utf8.RuneError) { // which none of them has
-		err = pgerr.New(pgerr.UntranslatableCharacter, "a byte is no character in the encoding %q", r.options.Encoding)
+		err = pgerr.New(pgerr.UntranslatableCharacter, "a byte is no character in the encoding %q", r.options.Encoding.Name)
 	}
 	if err != nil {
 		return r.locateInRow(err)

@@ -47,7 +47,7 @@ func UsesZoneDatabase(name string) bool {
 		return a.zone != ""
 	}
 	name = strings.ToLower(name)
-	return zoneDatabase()[name] != nil && !strings.HasPrefix(name, "etc/") // those are fixed offsets
+	return zoneDatabase()[zoneKey{name: name}] != nil && !strings.HasPrefix(name, "etc/") // those are fixed offsets
 }
 
 // lastListedYear is beyond every change that the tz database lists. Later years repeat a rule.

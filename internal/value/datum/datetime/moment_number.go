@@ -44,7 +44,7 @@ func (m *moment) decodeDate(text string) (partSet, error) {
 	return known &^ m.parts, nil
 }
 
-// decodeNumber takes the next part of the date, in the order month, day, year, unless a number of over two digits has
+// decodeNumber takes the next part of the date, in the session's order, unless a number of over two digits has
 // given the year first. After the date it takes a time.
 func (m *moment) decodeNumber(text string, known partSet, namedMonth bool) (_ partSet, err error) {
 	s := scanner(text)
@@ -69,7 +69,7 @@ func (m *moment) decodeNumber(text string, known partSet, namedMonth bool) (_ pa
 	case date == 0 && isLong, date == hasMonth && namedMonth && isLong, date == hasMonth|hasDay:
 		m.year, m.shortYear = n, !isLong
 		return hasYear, nil
-	case date == 0, date == hasYear, date == hasDay:
+	case date == 0 && !IsDayFirst(m.session), date == hasYear, date == hasDay:
 		m.month = n
 		return hasMonth, nil
 	case date == hasYear|hasDay:

@@ -7,7 +7,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 )
 
-// The Parse functions read what PostgreSQL 15 reads with the DateStyle MDY, by appendix B of its manual: token.go
+// The Parse functions read what PostgreSQL 15 reads with the DateStyle MDY or DMY, by appendix B of its manual: token.go
 // splits the text, and moment.go decodes the tokens from the left. A word such as "today" is meant at the time now,
 // which SQL takes to be the start of the transaction. If now is zero, the word is read by the clock.
 

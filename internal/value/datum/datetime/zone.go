@@ -67,17 +67,20 @@ func offsetZone(secondsEast float64) (*time.Location, error) {
 // machineZone matches the further files that PostgreSQL may find in its machine's tz database.
 var machineZone = regexp.MustCompile(`(?i)^(right/.*|localtime|posixrules)$`)
 
-func findZone(name string) (*time.Location, error) {
-	if strings.EqualFold(name, "UTC") {
+func findZone(name string) (*time.Location, error) { return findMarkedZone(name, "") }
+
+// findMarkedZone gives the zone a name that ends in mark (day_first.go).
+func findMarkedZone(name, mark string) (*time.Location, error) {
+	if strings.EqualFold(name, "UTC") && mark == "" {
 		return time.UTC, nil
 	}
-	if load := zoneDatabase()[strings.TrimPrefix(strings.ToLower(name), "posix/")]; load != nil {
+	if load := zoneDatabase()[zoneKey{strings.TrimPrefix(strings.ToLower(name), "posix/"), mark}]; load != nil {
 		return load()
 	}
 	if machineZone.MatchString(name) {
 		return nil, pgerr.Unsupported("the time zone %s", name)
 	}
-	if zone := posixZone(name); zone != nil {
+	if zone := posixZone(name, mark); zone != nil {
 		return zone, nil
 	}
 	return nil, pgerr.New(pgerr.InvalidParameterValue, `time zone "%s" not recognized`, name)

@@ -25,21 +25,26 @@ var zoneinfo string
 // ZoneChecksum tells one edition of the tz database from another.
 func ZoneChecksum() uint32 { return crc32.ChecksumIEEE([]byte(zoneinfo)) }
 
-// zoneDatabase has a loader for each named zone, by its name in lower case.
-var zoneDatabase = sync.OnceValue(func() map[string]func() (*time.Location, error) {
+// A zoneKey has a zone's name in lower case, and its mark (day_first.go).
+type zoneKey struct{ name, mark string }
+
+// zoneDatabase has a loader for each named zone.
+var zoneDatabase = sync.OnceValue(func() map[zoneKey]func() (*time.Location, error) {
 	archive, err := zip.NewReader(strings.NewReader(zoneinfo), int64(len(zoneinfo)))
 	if err != nil {
 		panic(err) // the file is part of the source
 	}
-	zones := map[string]func() (*time.Location, error){}
+	zones := map[zoneKey]func() (*time.Location, error){}
 	for _, file := range archive.File {
-		zones[strings.ToLower(file.Name)] = sync.OnceValues(func() (*time.Location, error) {
-			data, err := fs.ReadFile(archive, file.Name)
-			if err != nil {
-				return nil, err
-			}
-			return time.LoadLocationFromTZData(file.Name, data)
-		})
+		for _, mark := range []string{"", dayFirstMark} {
+			zones[zoneKey{strings.ToLower(file.Name), mark}] = sync.OnceValues(func() (*time.Location, error) {
+				data, err := fs.ReadFile(archive, file.Name)
+				if err != nil {
+					return nil, err
+				}
+				return time.LoadLocationFromTZData(file.Name+mark, data)
+			})
+		}
 	}
 	return zones
 })
@@ -56,7 +61,7 @@ var posixForm = regexp.MustCompile(
 	`^(` + posixLetters + `)?(` + posixOffset + `)(?:(` + posixLetters + `)(` + posixOffset + `)?((?:` + posixChange + `){2})?)?$`)
 
 // posixZone returns the zone that a POSIX string describes, or nil if it is not one.
-func posixZone(name string) *time.Location {
+func posixZone(name, mark string) *time.Location {
 	if len(name) > maxZoneName {
 		return nil
 	}
@@ -82,7 +87,7 @@ func posixZone(name string) *time.Location {
 		data = binary.BigEndian.AppendUint32(data, n)
 	}
 	data = append(append(data, 0, 0, 0), "\n"+rule+"\n"...)
-	zone, err := time.LoadLocationFromTZData(name, data)
+	zone, err := time.LoadLocationFromTZData(name+mark, data)
 	if err != nil {
 		return nil
 	}
