@@ -10,11 +10,11 @@ import (
 	"testing/iotest"
 	"time"
 
-	"golang.org/x/text/encoding/charmap"
 	"pgregory.net/rapid"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
 )
 
@@ -69,7 +69,7 @@ const (
 func TestReading(t *testing.T) {
 	text, csv, binary := options(plan.CopyText), options(plan.CopyCSV), options(plan.CopyBinary)
 	header := options(plan.CopyCSV, func(o *plan.Copy) { o.Header = true })
-	western := options(plan.CopyCSV, func(o *plan.Copy) { o.Encoding = charmap.Windows1252 })
+	western := options(plan.CopyCSV, func(o *plan.Copy) { o.Encoding = windows1252 })
 	matched := options(plan.CopyCSV, func(o *plan.Copy) { o.Header, o.MatchHeader = true, true })
 	for _, c := range []struct {
 		options     *plan.Copy
@@ -188,3 +188,5 @@ type unlimited struct{}
 
 func (unlimited) Cover(int) error { return nil }
 func (unlimited) Release()        {}
+
+var windows1252, _ = charset.Named("WIN1252")
