@@ -114,9 +114,12 @@ func restoreCommand() *cobra.Command {
 	var options backup.Options
 	var verifyOnly bool
 	command := copyingCommand(&options, "Restored", backup.Restore)
-	command.Use, command.Short = "restore --from DIR-OR-URL", "Load a backup into an empty cluster of any size"
+	command.Use, command.Short = "restore --from DIR-OR-URL", "Load a backup into an empty cluster of any size, or one table into a live cluster"
 	command.Long = `Load a backup into an empty cluster of any size. A damaged or unfinished backup is refused
-before anything is written. If it is interrupted, the same command goes on from there.`
+before anything is written. If it is interrupted, the same command goes on from there.
+
+With --table, load that table with its indexes, checks and sequences into any cluster. It appears once it
+is whole, and replaces nothing. Its foreign keys, triggers, views, owner and privileges are only printed.`
 	restore := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if !verifyOnly {
@@ -126,6 +129,8 @@ before anything is written. If it is interrupted, the same command goes on from 
 	}
 	command.Flags().StringVar(&options.Dir, "from", "", "the backup's `directory` or URL")
 	command.Flags().StringVar(&options.At, "at", "", "the `time` to restore, with its zone, or a timestamp (default the latest)")
+	command.Flags().StringVar(&options.Table, "table", "", "restore only this table: `[[DATABASE.]SCHEMA.]NAME`, as in SQL")
+	command.Flags().StringVar(&options.As, "as", "", "with --table: its new `[SCHEMA.]NAME`")
 	command.Flags().BoolVar(&verifyOnly, "verify-only", false, "check the backup's files, and connect to nothing")
 	_ = command.MarkFlagRequired("from")
 	return command

@@ -52,6 +52,8 @@ type Options struct {
 
 	// At is the moment to restore, as the user has typed it. Without one it is the latest.
 	At string
+	// Table is the only one to restore, and As its new name. They too are as typed, and may be empty.
+	Table, As string
 
 	impliesExtensions bool // see extensions.go
 }

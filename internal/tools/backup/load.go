@@ -119,7 +119,7 @@ func (r *restore) commit(ctx context.Context, b batch) error {
 		}
 		failure, _ := errors.AsType[*pgconn.PgError](err)
 		switch retype := retypeZeroBased(failure); {
-		case retype != "" && !retyped[retype]:
+		case retype != "" && !retyped[retype] && r.Table == "": // that statement names a table in public
 			retyped[retype], err = true, r.exec(ctx, retype)
 		case !b.table.relaxed && !b.table.isDuplicateKey(failure):
 			err = r.relax(ctx, b.table)

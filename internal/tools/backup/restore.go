@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -46,13 +47,20 @@ type restore struct {
 type batchID struct{ Part, Batch int }
 
 // Restore loads a backup into a cluster that has no tables, or finishes a restore of the same backup there.
+// One table can go into any cluster (one_table.go).
 func Restore(ctx context.Context, options Options) (Summary, error) {
 	var definitions []definition
 	links, through, err := linksFor(ctx, options.Dir, options.At)
 	if err == nil {
 		definitions, err = links.definitionsAt(through)
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case options.Table != "":
+		return restoreTable(ctx, options, links, through, definitions)
+	case options.As != "":
+		err = errors.New("--as needs --table")
+	default:
 		err = links.check(ctx)
 	}
 	if err != nil {
@@ -67,13 +75,10 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	if !links[0].Recorded {
 		definitions = withOpenSequences(definitions)
 	}
-	full := *links[0].manifest
-	full.Definitions = definitions // whose tables are those of the full backup, and perhaps some more that were still empty
-	r := &restore{cluster: c, manifest: &full, files: links[0].files, increments: links[1:], through: through, marker: fmt.Sprint(markerPrefix, through)}
+	r := newRestore(c, links, through, fmt.Sprint(markerPrefix, through))
+	r.Definitions = definitions // whose tables are those of the full backup, and perhaps some more that were still empty
 	qualifyShadowedEnums(definitions)
-	last, tables := links[len(links)-1], r.beforeRows()
-	r.outdated = last.Cut || through < last.Snapshot
-	r.tables = map[string]*table{}
+	tables := r.beforeRows()
 	for i, d := range tables {
 		if d.Kind == "table" {
 			tables[i].Statement = withWideIdentities(withoutSystemTypes(withBpchar(d.Statement)))
@@ -83,6 +88,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	afterRows, ownAttributes := r.sparingOwnUsers(definitions[len(tables):])
 	for _, stage := range []func(context.Context) error{
 		r.begin,
+		r.readMarker,
 		r.dropImpliedExtensions,
 		func(ctx context.Context) error { return r.define(ctx, tables) },
 		r.loadFull,
@@ -102,9 +108,20 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	if err := r.omissions.asError(); err != nil {
 		return Summary{}, err
 	}
-	summary := links.summary()
-	summary.Snapshot, summary.TakenAt = through, last.timeOf(through)
-	return summary, nil
+	return links.summaryAt(through), nil
+}
+
+func newRestore(c *cluster, links chain, through int64, marker string) *restore {
+	return &restore{
+		cluster: c, manifest: new(*links[0].manifest), files: links[0].files, increments: links[1:], through: through, marker: marker,
+		outdated: links.last().Cut || through < links.last().Snapshot, tables: map[string]*table{},
+	}
+}
+
+func (c chain) summaryAt(timestamp int64) Summary {
+	summary := c.summary()
+	summary.Snapshot, summary.TakenAt = timestamp, c.last().timeOf(timestamp)
+	return summary
 }
 
 // loadFull loads the rows of the full backup, unless an earlier run has gone on to change them.
@@ -127,7 +144,7 @@ func (r *restore) loadFull(ctx context.Context) error {
 	return r.countRows(ctx)
 }
 
-// begin claims the cluster, and finds out which batches an earlier run has committed.
+// begin claims the cluster.
 func (r *restore) begin(ctx context.Context) error {
 	return r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 		tables, err := collect[named](ctx, conn, "SELECT tablename::text FROM pg_tables")
@@ -139,9 +156,18 @@ func (r *restore) begin(ctx context.Context) error {
 				return err
 			}
 		}
-		if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS "+r.marker+" (part int, batch int, PRIMARY KEY (part, batch))"); err != nil {
-			return err
-		}
+		_, err = conn.Exec(ctx, r.markerDefinition())
+		return err
+	})
+}
+
+func (r *restore) markerDefinition() string {
+	return "CREATE TABLE IF NOT EXISTS " + r.marker + " (part int, batch int, PRIMARY KEY (part, batch))"
+}
+
+// readMarker finds out which batches an earlier run has committed.
+func (r *restore) readMarker(ctx context.Context) error {
+	return r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 		batches, err := collect[batchID](ctx, conn, "SELECT part, batch FROM "+r.marker)
 		r.committed = map[batchID]bool{}
 		for _, id := range batches {
