@@ -29,7 +29,7 @@ func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
 	conn.Do(shopTables)
 	must(backup.Backup(t.Context(), incremental))
 	conn.Do("UPDATE orders SET note = 'changed' WHERE id < 10; DELETE FROM orders WHERE id > 290; INSERT INTO orders DEFAULT VALUES; INSERT INTO buyers DEFAULT VALUES")
-	moment, rows := fmt.Sprint(conn.Int("SELECT ledgerline.snapshot()")), conn.Rows("TABLE orders ORDER BY id")
+	moment, rows := fmt.Sprint(conn.Int("SELECT ledgerline.snapshot()")), conn.Rows("SELECT to_json(o)::text FROM orders o ORDER BY id")
 	conn.Do("DELETE FROM orders; INSERT INTO orders (buyer) SELECT 2 FROM generate_series(1, 500)")
 	must(backup.Backup(t.Context(), incremental))
 	conn.Do("SELECT setval(pg_get_serial_sequence('orders', 'id'), 9000), setval('shared', 9000), setval('orders_id_seq', 1)")
@@ -41,7 +41,7 @@ func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
 		return backup.Restore(t.Context(), o)
 	}
 	live := func() []string {
-		return slices.Concat(conn.Rows("SELECT statement FROM ledgerline.definitions"), conn.Rows("TABLE orders ORDER BY id"), conn.Rows("TABLE buyers ORDER BY id"))
+		return slices.Concat(conn.Rows("SELECT statement FROM ledgerline.definitions"), conn.Rows("SELECT to_json(o)::text FROM orders o ORDER BY id"), conn.Rows("TABLE buyers ORDER BY id"))
 	}
 	before := live()
 	refused(t, "exists already")(restore("orders", ""))
@@ -58,7 +58,7 @@ func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
 	if summary := must(restore("ORDERS", `"Orders then"`)); summary.Tables != 1 || summary.Rows != 300 {
 		t.Errorf("got %+v", summary)
 	}
-	if got := conn.Rows(`TABLE "Orders then" ORDER BY id`); !slices.Equal(got, rows) {
+	if got := conn.Rows(`SELECT to_json(o)::text FROM "Orders then" o ORDER BY id`); !slices.Equal(got, rows) {
 		t.Errorf("got %q, want %q", got, rows)
 	}
 	expect(t, conn, `SELECT string_agg(name || visible, ' ' ORDER BY name) FROM ledgerline.indexes WHERE table_name = 'Orders then'`,
@@ -72,12 +72,12 @@ func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
 
 	// A dropped table comes back, once its type has.
 	conn.Do("DROP TABLE orders CASCADE; DROP TYPE mood; CREATE INDEX by_note ON buyers (id)")
-	refused(t, `"public.mood" does not exist`)(restore("orders", ""))
+	refused(t, `type "mood" does not exist`)(restore("orders", ""))
 	expect(t, conn, "SELECT count(*) FROM pg_tables", "1")
 	conn.Do("CREATE TYPE mood AS ENUM ('low', 'high')")
 	said.Reset()
 	must(restore("public.orders", ""))
-	if got := conn.Rows("TABLE orders ORDER BY id"); !slices.Equal(got, rows) {
+	if got := conn.Rows("SELECT to_json(o)::text FROM orders o ORDER BY id"); !slices.Equal(got, rows) {
 		t.Errorf("got %q, want %q", got, rows)
 	}
 	_, owed, _ := strings.Cut(said.String(), "have not been run:\n")
