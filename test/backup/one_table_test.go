@@ -18,7 +18,7 @@ const shopTables = `
 		lent bigint DEFAULT nextval('shared'), buyer int DEFAULT 1 REFERENCES buyers, m mood DEFAULT 'low', note text DEFAULT 'public.orders',
 		twice int GENERATED ALWAYS AS (2 * buyer) STORED, day date DEFAULT '2020-01-01' CHECK (day < now()), CHECK (orders(id) > 0));
 	ALTER SEQUENCE "it's" OWNED BY orders.own; CREATE INDEX by_note ON orders (lower(note)); ALTER INDEX by_note SET (visible = false);
-	CREATE VIEW recent AS SELECT id FROM orders; GRANT SELECT ON orders, buyers TO PUBLIC;
+	CREATE TABLE lines (id int REFERENCES orders); CREATE VIEW recent AS SELECT id FROM orders; GRANT SELECT ON orders, buyers TO PUBLIC;
 	INSERT INTO orders (buyer) SELECT 1 FROM generate_series(1, 300)`
 
 func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
@@ -73,7 +73,7 @@ func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
 	// A dropped table comes back, once its type has.
 	conn.Do("DROP TABLE orders CASCADE; DROP TYPE mood; CREATE INDEX by_note ON buyers (id)")
 	refused(t, `type "mood" does not exist`)(restore("orders", ""))
-	expect(t, conn, "SELECT count(*) FROM pg_tables", "1")
+	expect(t, conn, "SELECT count(*) FROM pg_tables", "2")
 	conn.Do("CREATE TYPE mood AS ENUM ('low', 'high')")
 	said.Reset()
 	must(restore("public.orders", ""))
@@ -82,7 +82,7 @@ func TestOneTableIsRestoredIntoALiveCluster(t *testing.T) {
 	}
 	_, owed, _ := strings.Cut(said.String(), "have not been run:\n")
 	conn.Do(owed)
-	expect(t, conn, `SELECT count(*), has_table_privilege('public', 'orders', 'SELECT'), (SELECT count(*) FROM pg_constraint WHERE contype = 'f') FROM recent`, "291|t|1")
+	expect(t, conn, `SELECT count(*), has_table_privilege('public', 'orders', 'SELECT'), (SELECT count(*) FROM pg_constraint WHERE contype = 'f') FROM recent`, "291|t|2")
 	expect(t, conn, "INSERT INTO orders DEFAULT VALUES RETURNING id > 301, lent", "t|9001")
 	expect(t, conn, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'ledgerline_restore%'", "0")
 }

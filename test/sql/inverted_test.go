@@ -128,6 +128,13 @@ func TestSearchesEqualTableScans(t *testing.T) {
 			t.Errorf("a search that finds nothing has read rows:\n%s", plan)
 		}
 	}
+	conn.Do("CREATE TABLE big AS SELECT n AS id, n, ARRAY[n] AS tags FROM generate_series(1, 3000) n")
+	for _, sql := range []string{"CREATE INDEX ON big (id)", "CREATE INDEX ON big (n)", "CREATE INDEX ON big USING gin (tags)", "ANALYZE big"} {
+		conn.Do(sql)
+	}
+	if plan := strings.Join(conn.Rows("EXPLAIN SELECT id FROM big WHERE tags @> '{7}' OR n = 5 ORDER BY id"), "\n"); !strings.Contains(plan, "Append") {
+		t.Errorf("an order that an index has keeps the arms of an OR from theirs:\n%s", plan)
+	}
 	stage, searched, found := *queries/15, 0, 0
 	for i := range 4 * stage {
 		switch i {

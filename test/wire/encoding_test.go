@@ -112,7 +112,8 @@ func TestAClientsEncodingIsConvertedAsInPostgres(t *testing.T) {
 	node := startNode(t)
 	want := converse(t, testcluster.Postgres(t))
 	got := converse(t, node.DSN)
-	if slices.Sort(want); len(got) != len(want) {
+	slices.Sort(want)
+	if len(got) != len(want) {
 		t.Errorf("got %d answers, want %d", len(got), len(want))
 	}
 	for _, line := range got {

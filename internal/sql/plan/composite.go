@@ -33,6 +33,8 @@ func (p *planner) scanByArms(node *logical.Scan, n need, best path) (relation, b
 	if best.single || !every(n.where, func(e *expr.Expr) bool { return e.Volatility() != expr.Volatile }) {
 		return relation{}, false
 	}
+	defer func(estimates bool) { p.estimatesRows = estimates }(p.estimatesRows)
+	p.estimatesRows = true // an arm with only one path, as a search has, would otherwise be priced by a guess
 	n, tries := n.reading(logical.SortExprs(n.order)...), 0
 	for i, or := range n.where {
 		if or.Op != expr.Or || len(or.Args) > maxParts || !pushable(or) || len(or.Columns()) < 2 || tries == maxTries || !p.mayExplore() {

@@ -428,7 +428,8 @@ func byteaOutput(v *Values, value string) (string, error) {
 
 func clientEncoding(v *Values, value string) (string, error) {
 	encoding, known := charset.Named(value)
-	switch v.Planner.Encoding = encoding; {
+	v.Planner.Encoding = encoding
+	switch {
 	case encoding != nil:
 		return encoding.Name, nil
 	case known:

@@ -26,6 +26,8 @@ var (
 	changesTable = subject(`ALTER TABLE `, ` (?:ADD CONSTRAINT `+namePart+` CHECK|ALTER `+namePart+` SET DEFAULT) `)
 	changesPiece = subject(`(?:ALTER INDEX|ALTER SEQUENCE|CREATE (?:UNLOGGED )?SEQUENCE) `, ` (?:SET \(|OWNED BY|AS) ?`)
 	ownsSequence = subject(`ALTER SEQUENCE `+namePart+`\.`+namePart+` OWNED BY `, `\.`)
+	// The name of a foreign key's parent is followed by its columns, and so is no mention, as a function's is none.
+	refersTo = subject(`(?s:ALTER TABLE .* REFERENCES )`, `\(`)
 )
 
 func subject(before, after string) *regexp.Regexp {
@@ -144,7 +146,7 @@ func extract(definitions []definition, table tableName, pieces []tableName, sche
 		moved, mentions := d.moved(objects, schema)
 		_, _, command := d.split()
 		switch isIndex := d.Kind == "index" && d.isAbout(makesIndex, table); {
-		case !mentions:
+		case !mentions && !d.isAbout(refersTo, table):
 		case d.Kind == "table" && listedName(d.Name) == table, isIndex:
 			name := listedName(d.Name)
 			objects = append(objects, name)

@@ -41,7 +41,8 @@ func quantify(quantifier Op, operator evalFunc) evalFunc {
 		v, mark := newTruthCombiner(quantifier == Any), env.held
 		for element := range array.Elements() {
 			truth := datum.Null
-			if a.first[1] = element; !element.IsNull() && !a.At(0).IsNull() {
+			a.first[1] = element
+			if !element.IsNull() && !a.At(0).IsNull() {
 				env.step(nodeWork + a.At(0).Work() + element.Work())
 				truth, err = operator(env, a)
 			}
