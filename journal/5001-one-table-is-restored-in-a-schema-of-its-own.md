@@ -19,6 +19,7 @@ If a row or an index is refused, the table stays in that schema, where a whole r
 ## What was nearly wrong
 
 - A default names a sequence of `public` without its schema, while every other name has one. The first version left such a default alone, so the copy drew from the live table's sequence. The test now compares all the cluster's definitions before and after.
+- A table without a key has a hidden index, whose name `SET SCHEMA` found taken by the original's. That statement now chooses another. A trial by hand showed it, in which each restore was killed five times and went on.
 - The repair of an earlier release's arrays alters the table that an error names, in `public`. It is off here.
 - A publication of all tables would send the rows of the new schema and of the marker, and a PostgreSQL subscriber stops at a table that it lacks. The restore refuses such a database.
 

@@ -124,4 +124,9 @@ func TestATableAppearsOnlyWhenItIsWhole(t *testing.T) {
 	must(backup.Restore(t.Context(), o))
 	expect(t, conn, `SELECT count(*), sum(id), count(m), (SELECT count(*) FROM "A.b".log), (SELECT count(*) FROM pg_indexes WHERE tablename = 'log') FROM public.log`, "3|16|2|4|2")
 	expect(t, main, "SELECT count(*) FROM pg_tables", "0")
+
+	// Beside its original, the hidden index of a table without a key needs another name too.
+	o.As = "log_then"
+	must(backup.Restore(t.Context(), o))
+	expect(t, conn, `SELECT count(*) FROM "A.b".log_then`, "3")
 }

@@ -206,6 +206,10 @@ func (c *Context) setSchema(s *pg.AlterObjectSchemaStmt) error {
 	for _, id := range records {
 		moved := c.Schema().ObjectByID(id).Clone()
 		moved.Namespace = to.Namespace
+		if len(moved.Indexes) > 0 && !moved.Primary().Constraint && c.Schema().Has(moved.Sibling(moved.Primary().Name)) { // no user has chosen that name
+			moved.ChangeIndex(moved.Primary().ID, func(ix *catalog.Index) { ix.Name = "" })
+			c.Schema().NameIndexes(moved)
+		}
 		if err := c.Schema().CheckFree(moved.Names()...); err != nil && moved.Enum != nil {
 			return c.checkTypeName(to)
 		} else if err != nil {
