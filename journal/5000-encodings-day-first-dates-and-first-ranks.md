@@ -23,6 +23,7 @@ A cast of `text[]` to `date[]` was pushed down, unlike that of `text`, and now s
 
 Text is converted in `pgwire`, so a session sees only UTF-8. A value that the encoding lacks fails its statement, so a write with `RETURNING` commits after its rows. A message or a column's name gets `?`.
 Encodings of several bytes, binary `COPY`, binary `tsvector` and replication are refused. A backup now sets both settings, since a role's defaults could otherwise change its files.
+A node of format 6 would ignore such a default, so none can be stored until the upgrade has ended.
 
 We had assumed that the library's tables were PostgreSQL's. A comparison of every byte of 27 encodings found that its KOI8-U has letters for two parts of a box, which `COPY` had been getting wrong. Its WIN1255 has one more vowel, which we accept.
 

@@ -162,7 +162,7 @@ func (c *changePlanner) alterSetting(command string, role *pg.RoleSpec, database
 	switch statement.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
 		set.Value, err = settingText(strings.ToLower(set.Name), statement.Args)
-		err = cmp.Or(err, settings.CheckDefault(set.Setting))
+		err = cmp.Or(err, settings.CheckDefault(set.Setting, c.cluster.Plane.Version()))
 	case pg.VariableSetKind_VAR_SET_DEFAULT, pg.VariableSetKind_VAR_RESET, pg.VariableSetKind_VAR_RESET_ALL:
 		set.Reset = true
 	default:

@@ -16,8 +16,10 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/pgnames"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum/datetime"
 )
 
 // The isolation levels, as SHOW gives them.
@@ -157,12 +159,15 @@ func (v *Values) With(name, value string) (*Values, error) {
 }
 
 // CheckDefault returns why sessions cannot begin with a setting, if they cannot.
-func CheckDefault(s catalog.Setting) error {
+func CheckDefault(s catalog.Setting, cluster wire.Version) error {
 	if s.Name == "ledgerline.database" || s.Name == "ledgerline.unseen_routines" || s.Name == "ledgerline.wide_rows" ||
 		s.Name == "ledgerline.implied_extensions" || s.Name == "session_authorization" {
 		return pgerr.New(pgerr.CantChangeRuntimeParam, "parameter %q cannot have a default", s.Name)
 	}
-	_, err := defaults.With(s.Name, s.Value)
+	v, err := defaults.With(s.Name, s.Value)
+	if err == nil && cluster < wire.V7 && (v.Planner.Encoding != nil || datetime.IsDayFirst(v.Planner.Zone)) { // an older node would ignore it
+		return pgerr.Unsupported("the default %s = %s before every node has been upgraded", s.Name, s.Value).WithHint("Finish the upgrade.")
+	}
 	return err
 }
 
