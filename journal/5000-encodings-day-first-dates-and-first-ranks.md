@@ -29,7 +29,7 @@ We had assumed that the library's tables were PostgreSQL's. A comparison of ever
 
 ## Plans
 
-- An `OR` of an inverted and a plain index: the union of arms existed, but took a search for a full scan. With that corrected, the case still failed under `ORDER BY id`: the ordered scan was priced by the statistics, and the search, as the only path of its arm, by a guess.
+- An `OR` of an inverted and a plain index: the union of arms existed, but took a search for a full scan. With that corrected, the case still failed under `ORDER BY id`: the ordered scan was priced by the statistics, and the search, as the only path of its arm, by a guess. That in turn split an `OR` of two inverted indexes, which one search serves, so an arm may search only if the whole cannot.
 - `@> ANY` and nine more operators share the loop of `LIKE ANY`, and an inverted index serves them as an `OR`.
 - `row_number() <= n` puts a limit beneath the window, and `rank() <= n` one with ties. A stop in the executor, as PostgreSQL has, was rejected: ours loads a whole partition, and the planner would not have chosen the index for a few rows. `PARTITION BY` and `dense_rank` still read everything.
 

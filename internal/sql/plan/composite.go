@@ -45,7 +45,8 @@ func (p *planner) scanByArms(node *logical.Scan, n need, best path) (relation, b
 		var parts []relation
 		for _, arm := range or.Args {
 			r, path, kept := p.scanPath(node, need{columns: n.columns, where: slices.Concat(others, arm.Conjuncts())}, false)
-			if path.scan.IsFull() && path.scan.Index.Predicate == nil && path.scan.Search == nil {
+			searches := path.scan.Search != nil && best.scan.Search == nil // otherwise one search does for all the arms
+			if path.scan.IsFull() && path.scan.Index.Predicate == nil && !searches {
 				break
 			}
 			cost += path.expected
