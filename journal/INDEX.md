@@ -265,6 +265,7 @@ This page is generated. [README.md](README.md) says how.
 | [4150](4150-a-block-keeps-writers-out-of-what-it-discards.md) | A block keeps writers out of what it drops, empties or renames | current |
 | [4151](4151-a-star-gets-the-whole-row-or-an-error.md) | A statement with a star gets the whole row, or an error | current |
 | [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
+| [4831](4831-a-key-for-an-empty-table.md) | An empty table gets its primary key without a job | current. It adds to [4820](4820-the-fixed-cost-of-a-schema-change.md) |
 | [4981](4981-generated-columns.md) | Stored generated columns | current |
 
 ### Bugs that independent checks found
@@ -1230,6 +1231,7 @@ This page is generated. [README.md](README.md) says how.
 | [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | current |
 | [4750](4750-prefetch-a-batch-of-rows.md) | Prefetch the cached rows of a batch of keys | current |
 | [4751](4751-half-load-trades-cpu-for-latency.md) | At half load, each way to wake fewer threads costs latency | current. It follows [4740](4740-where-a-requests-cpu-goes.md), and changes nothing |
+| [4752](4752-a-lull-breaks-the-heaps-huge-pages.md) | A lull breaks the heap's huge pages up | removed. The change is in `28810d81`. The loss that it answers is still there |
 
 ## Overload and memory
 
@@ -1432,6 +1434,7 @@ This page is generated. [README.md](README.md) says how.
 | [4580](4580-a-check-of-the-promises-and-of-ci.md) | A check of the promises, and of the shorter CI | current |
 | [4601](4601-a-check-of-the-tests-that-the-block-rule-changed.md) | A check of the tests that changed with the rule for blocks | current |
 | [5020](5020-a-check-of-the-commit-protocol-and-of-bulk-work.md) | An independent check of the commit protocol, detours, worker copies and bulk work | current |
+| [5026](5026-a-check-of-upgrades-power-cuts-and-the-feed.md) | An independent check of the upgrade, power cuts, the feed and the new privileges | current |
 
 ### Bugs that independent checks found
 
@@ -1481,3 +1484,4 @@ This page is generated. [README.md](README.md) says how.
 | [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | current |
 | [4902](4902-where-the-time-goes-on-250-machines.md) | Where the time goes, on 250 machines and on the slice | current. [4903](4903-the-relays-on-250-machines.md) has the same table after the relays were mended |
 | [4903](4903-the-relays-on-250-machines.md) | Do the relays relieve the members on 250 machines? | current |
+| [4911](4911-faults-and-the-hot-order-on-250-machines.md) | Faults and the hot order, on 250 machines | current. It follows [4903](4903-the-relays-on-250-machines.md) |
