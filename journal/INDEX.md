@@ -627,6 +627,7 @@ This page is generated. [README.md](README.md) says how.
 | [4984](4984-a-check-before-an-import.md) | A check before an import | current |
 | [4985](4985-headlines-templates-and-rows-from-json.md) | Headlines, templates, and rows from JSON | current |
 | [4986](4986-one-rule-for-marks-and-advice.md) | One rule for the marks and the advice | current |
+| [5000](5000-encodings-day-first-dates-and-first-ranks.md) | Other encodings, day-first dates, and the first ranks | current |
 
 ### Bugs that independent checks found
 
@@ -889,6 +890,8 @@ This page is generated. [README.md](README.md) says how.
 | [2332](2332-which-changes-end-an-increment.md) | Which changes end an increment | current |
 | [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | current |
 | [4983](4983-a-chain-outlives-its-oldest-files.md) | A chain outlives its oldest files | current |
+| [5001](5001-one-table-is-restored-in-a-schema-of-its-own.md) | One table is restored in a schema of its own | current |
+| [5002](5002-a-design-for-increments-across-ddl.md) | A design for increments across DDL | current |
 
 ### Bugs that independent checks found
 
