@@ -1,6 +1,6 @@
 # Judge the system by the time to add an index without harming the traffic
 
-Status: current.
+Status: current. [4900](4900-pool-the-runs-and-judge-with-controls.md) replaces its rule for *unharmed*.
 
 Ledgerline exists to do one thing better than its peers: add an index to a large
 live table, and drop a stale one, while the traffic does not notice.

@@ -1,6 +1,6 @@
 # In a large cluster, let slow rounds mean fewer calls
 
-Status: current.
+Status: current. [4910](4910-a-read-waited-for-its-round.md) lets the ration rise while the members answer quickly.
 Subject: Time.
 
 ## The problem

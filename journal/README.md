@@ -20,7 +20,7 @@ Some phrases recur:
 
 - *The design* is the plan that was written before the code. Entries say where we departed from it.
 - *Tallow* is the main benchmark: a marketplace's table of orders under traffic, to which an index on the buyer is added.
-  [0](000-the-main-job.md) says when that traffic counts as *unharmed*.
+  [4900](4900-pool-the-runs-and-judge-with-controls.md) says when that traffic counts as *unharmed*.
 - *P1* to *P6* are the promises in the [README](../README.md).
 - A *block* is a transaction from `BEGIN` to its end, or a query of several statements.
 - The *gateway* is the node that a client is connected to. The *owner* is the elected node that runs schema changes.

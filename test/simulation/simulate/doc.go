@@ -67,4 +67,18 @@
 // The check "failover": in a fifth of the seeds, one node that has a role is killed, paused or cut off, while
 // nothing else is wrong. Every other node keeps writing to all shards, and none may go without an acknowledged
 // write for longer than 2 s.
+//
+// # Tracing a failure
+//
+//  1. Run the seed with LOGS, at the commit that showed the failure. The logs and the violation have the same
+//     simulated times.
+//  2. Build it with "test/simulation/build.sh /tmp/simulate". Then
+//     "GOMAXPROCS=1 /tmp/simulate -seed 7 -dir EMPTY -stop-after 93.5s" prints every goroutine's stack at that moment.
+//  3. To see more, add a println. It takes no lock and draws no random number, so as a rule the run stays the same.
+//     A call of slog may change it.
+//  4. Fix the bug, write a directed test, and add the seed to ../seeds.txt. At a later commit the seed has the same
+//     faults but another interleaving, so it is the test that guards the fix.
+//
+// If two runs of a seed differ, compare their output under -turns. Something depends on an address, the garbage
+// collector or the real machine.
 package main
