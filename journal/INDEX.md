@@ -16,6 +16,7 @@ This page is generated. [README.md](README.md) says how.
 | [205](205-a-slow-commit-takes-its-own-lease.md) | A commit that outlasts its lease takes a longer lease of its own | Index changes: schema leases, jobs and uniqueness |
 | [222](222-indexes-use-only-reproducible-expressions.md) | An index may use only expressions that every node computes alike | Index changes: schema leases, jobs and uniqueness |
 | [2762](2762-a-write-leaves-a-doubt.md) | In the last round a write leaves a doubt, and does not wait | Index changes: schema leases, jobs and uniqueness |
+| [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | Index changes: schema leases, jobs and uniqueness |
 | [29](029-ingest-outside-the-raft-log.md) | Ingest a backfill's SST files outside the Raft log | Backfill: scanning, sorting and SST ingestion |
 | [40](040-partition-then-sort.md) | Partition index entries at the source, and sort them at the destination | Backfill: scanning, sorting and SST ingestion |
 | [78](078-build-sst-files-on-one-replica.md) | Build a shard's SST files on one replica, and copy them to the others | Backfill: scanning, sorting and SST ingestion |
@@ -24,10 +25,14 @@ This page is generated. [README.md](README.md) says how.
 | [260](260-backfill-while-absent-and-catch-up.md) | Backfill while the index is absent, and catch up from the GC queue | Backfill: scanning, sorting and SST ingestion |
 | [261](261-look-for-duplicates-among-new-values.md) | Look for duplicates only among the values written since the snapshot | Backfill: scanning, sorting and SST ingestion |
 | [1960](1960-a-build-works-in-batches.md) | A build handles a block's entries at a time, and no format changes | Backfill: scanning, sorting and SST ingestion |
+| [4780](4780-workers-copy-the-files.md) | The worker processes copy an index's files, on sockets that the nodes hand over | Backfill: scanning, sorting and SST ingestion |
+| [4782](4782-workers-shuffle-through-files-and-feeds.md) | A scan's entries wait in the page cache, and go from worker to worker | Backfill: scanning, sorting and SST ingestion |
+| [4830](4830-race-the-tail-of-a-phase.md) | Race the last nodes of a phase early, and poll them directly | Backfill: scanning, sorting and SST ingestion |
 | [43](043-pace-builds-by-feedback.md) | Pace a build by feedback on the traffic's latency | Pacing a build |
 | [74](074-keep-feedback-pacing.md) | Keep feedback pacing: a fixed share and OS priority both harm the tail | Pacing a build |
 | [250](250-bulk-work-in-a-worker-process.md) | Do a build's bulk work in a child process at idle priority | Pacing a build |
 | [1980](1980-idle-priority-with-a-yield.md) | Run the worker process at idle priority on all cores, with a yield every 200 µs | Pacing a build |
+| [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | Pacing a build |
 | [450](450-commit-ddl-at-a-gate.md) | A transaction edits a private schema, and its rows decide the commit of its DDL by closing a gate | Migrations and DDL in blocks |
 | [451](451-alter-table-builds-hidden-indexes.md) | ALTER TABLE validates and rewrites by building hidden indexes, and old nodes keep the columns that they do not know | Migrations and DDL in blocks |
 | [1730](1730-a-blocks-jobs-stay-hidden.md) | A block's jobs stay hidden until its commit | Migrations and DDL in blocks |
@@ -39,10 +44,14 @@ This page is generated. [README.md](README.md) says how.
 | [1711](1711-hide-the-rounds-of-the-time-quorum.md) | Hide the rounds of the time quorum | Time |
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | Time |
 | [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | Time |
+| [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | Time |
+| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | Time |
+| [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | Time |
 | [28](028-parallel-commits.md) | Use parallel commits: a transaction is committed once all its shards have prepared | Transactions, isolation and locks |
 | [39](039-isolation-levels-and-row-locks.md) | Match PostgreSQL's isolation levels, with row locks at the shard leader | Transactions, isolation and locks |
 | [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | Transactions, isolation and locks |
 | [1750](1750-table-locks-on-a-fast-path.md) | Table locks: a fast path in memory, a record in etcd, and the schema lease as the fence | Transactions, isolation and locks |
+| [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | Transactions, isolation and locks |
 | [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | Foreign keys and constraints |
 | [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | Foreign keys and constraints |
 | [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | Hot rows and skew |
@@ -67,6 +76,7 @@ This page is generated. [README.md](README.md) says how.
 | [334](334-logical-backups.md) | Back up with COPY at one retained snapshot, and restore in recorded batches | Backups, restores and undo |
 | [2202](2202-increments-and-imports-replay-a-feed.md) | Increments and imports replay a feed | Backups, restores and undo |
 | [4250](4250-a-restore-has-the-definitions-of-its-moment.md) | A restore has the definitions and the counters of its moment | Backups, restores and undo |
+| [5001](5001-one-table-is-restored-in-a-schema-of-its-own.md) | One table is restored in a schema of its own | Backups, restores and undo |
 | [10](010-one-raft-log-per-node.md) | Share one Raft log among all of a node's shards | Raft and its log |
 | [280](280-one-failure-detector.md) | Replace a silent leader after 300 ms, with one failure detector and a read lease that is as short | Raft and its log |
 | [1921](1921-propose-a-groups-commands-together.md) | Propose a group's commands together, just before the log's next write | Raft and its log |
@@ -78,6 +88,7 @@ This page is generated. [README.md](README.md) says how.
 | [420](420-split-by-copying-into-new-shards.md) | Split a shard by copying it into new Raft groups, and retire the parent | Placement and leadership |
 | [2000](2000-outliving-a-zone.md) | Spread etcd's members over the zones, and rebuild a lost zone in the others | Placement and leadership |
 | [2181](2181-a-split-moves-files.md) | A split gives its children files | Placement and leadership |
+| [4865](4865-split-a-shard-that-fits-nowhere.md) | Split a shard whose load fits on no other node | Placement and leadership |
 | [5](005-elect-roles-through-etcd.md) | Elect roles by rewriting an etcd key, and leave a silent etcd member quickly | The control plane: etcd and the elected roles |
 | [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) | A restarted etcd member votes for no log below the best that it has heard of | The control plane: etcd and the elected roles |
 | [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | The control plane: etcd and the elected roles |
@@ -85,32 +96,40 @@ This page is generated. [README.md](README.md) says how.
 | [108](108-bulk-ingest-large-commits.md) | Store large commits by bulk ingest, bypassing the memtable | The storage engine and bulk loads |
 | [1900](1900-keep-the-layout-and-put-memory-in-front.md) | Keep the store's layout: the newest versions go in memory, and history goes in bulk | The storage engine and bulk loads |
 | [1902](1902-sweep-garbage-in-key-order.md) | Sweep garbage in key order, paid for by the writes, and compact where it pays | The storage engine and bulk loads |
+| [4940](4940-spill-into-new-indexes.md) | Fill an empty table of any size by spilling into new, private indexes | The storage engine and bulk loads |
 | [2](002-own-framing-over-tcp.md) | Use our own framing over TCP between nodes | The network |
 | [71](071-keep-our-framing-over-grpc.md) | Keep our own framing: gRPC streams cost 7-11% more CPU | The network |
+| [4861](4861-a-detour-around-a-cut-link.md) | Reach a peer through a third node while its link is cut | The network |
 | [47](047-row-cache-and-short-time-slices.md) | Cache rows at the shard leader, and ask the kernel for short time slices | The CPU cost of a request |
 | [1901](1901-a-row-cache-that-knows-what-is-absent.md) | A row cache that loads its index, knows what is absent, and keeps the heads of scans | The CPU cost of a request |
 | [1922](1922-checkpoints-and-lazy-followers.md) | A leader stores its records at checkpoints, followers apply lazily, and intents are found by extent | The CPU cost of a request |
+| [4740](4740-where-a-requests-cpu-goes.md) | Where a request's CPU goes, and what did not lower it | The CPU cost of a request |
 | [60](060-admission-gate.md) | Shed load with an admission gate that ignores statements which only wait | Overload and memory |
 | [61](061-derive-memory-bounds-from-one-flag.md) | Derive every memory bound from --memory | Overload and memory |
 | [216](216-meter-every-expression.md) | Evaluate every expression under one meter | Overload and memory |
+| [4641](4641-a-breaker-for-each-shard.md) | A gateway refuses at once for a shard that is known to be down | Overload and memory |
+| [4863](4863-refuse-only-once-callers-give-up.md) | An overloaded shard or row refuses work, but only once its callers give up | Overload and memory |
 | [242](242-every-encoding-carries-its-version.md) | Every encoding carries its version, and a cluster version gates new fields | Upgrades |
 | [1120](1120-a-function-keeps-its-values.md) | A function keeps its values, and format version 4 corrects them by new ones | Upgrades |
 | [1840](1840-test-upgrades-with-the-releases-themselves.md) | Test upgrades with the releases themselves, and do not serve below version 5 | Upgrades |
 | [1841](1841-rebuild-first-and-then-change-the-function.md) | Rebuild the index first, and then change the function | Upgrades |
 | [4000](4000-serve-only-from-format-6.md) | Serve only from the last release's format | Upgrades |
 | [330](330-tls-at-the-port.md) | End TLS at the node's port, and check there whether the caller is a node | Security and operations |
+| [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | Security and operations |
 | [50](050-one-history-three-checks.md) | Record one history of append-only lists, and check it in three ways | Fault tests and the checker |
 | [51](051-switch-off-each-safeguard.md) | Switch off each safeguard in turn, to show that the checker can fail | Fault tests and the checker |
 | [345](345-simulate-beneath-the-standard-library.md) | Simulate the shipped cluster beneath Go's standard library, with a scheduler of our own | Fault tests and the checker |
 | [4050](4050-the-race-detector-takes-a-third.md) | The race detector takes a third of the cluster tests | Fault tests and the checker |
 | [190](190-limits-up-to-96-machines.md) | Up to 96 machines, packets, slow machines and one hot row limit scaling | Benchmarks and runs on separate machines |
 | [384](384-measure-on-26-and-64-machines.md) | Keep the side log and the worker process: on 26 and 64 machines a build takes 17 and 8 s, and the tail now limits the rate | Benchmarks and runs on separate machines |
+| [4900](4900-pool-the-runs-and-judge-with-controls.md) | Pool a series' runs, and judge them beside controls | Benchmarks and runs on separate machines |
+| [4901](4901-a-fleets-test-that-can-pass-or-fail.md) | Judge a fleet against a server that only sends our messages | Benchmarks and runs on separate machines |
 
 ## Goal and foundations
 
 | Entry | Title | Status |
 |--:|---|---|
-| [0](000-the-main-job.md) | Judge the system by the time to add an index without harming the traffic | current |
+| [0](000-the-main-job.md) | Judge the system by the time to add an index without harming the traffic | current. [4900](4900-pool-the-runs-and-judge-with-controls.md) replaces its rule for *unharmed* |
 | [1](001-etcd-raft-and-pebble.md) | Build on etcd, etcd/raft and Pebble | current |
 | [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | current |
 | [245](245-split-the-shards-leader-and-machine.md) | Give the lock table, the write intents, the row cache and index ingest their own APIs | current |
@@ -422,7 +441,7 @@ This page is generated. [README.md](README.md) says how.
 | [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
 | [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
 | [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
-| [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current |
+| [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current. [4910](4910-a-read-waited-for-its-round.md) lets the ration rise while the members answer quickly |
 | [4910](4910-a-read-waited-for-its-round.md) | Shorten the wait for a round in a large cluster | current. It adds to [4704](4704-let-slow-rounds-mean-fewer.md) |
 
 ### Bugs that independent checks found
