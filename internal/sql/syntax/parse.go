@@ -27,6 +27,9 @@ import (
 func Parse(text string) (*pg.Node, error) {
 	result, err := pg.Parse(withoutVerticalTabs(text))
 	if failure, ok := errors.AsType[*parser.Error](err); ok {
+		if strings.HasSuffix(failure.Message, "at end of input") && opensAtomicBody(text) {
+			return nil, pgerr.Unsupported("BEGIN ATOMIC").WithHint("Give the body as a string.")
+		}
 		syntaxError := pgerr.New(pgerr.SyntaxError, "%s", failure.Message)
 		if strings.HasPrefix(failure.Message, "frame ") { // the parser does not pass its codes on
 			syntaxError.Code = pgerr.WindowingError
@@ -47,6 +50,20 @@ func Parse(text string) (*pg.Node, error) {
 		markEmptyLabel(alter, text)
 	}
 	return result.Stmts[0].Stmt, nil
+}
+
+// opensAtomicBody reports whether a routine's definition has a body of several statements, which Split has cut at its first semicolon.
+func opensAtomicBody(text string) bool {
+	l := lexer{text: text}
+	if !l.next().is("create") {
+		return false
+	}
+	for before, t := l.next(), l.next(); t.kind != end; before, t = t, l.next() {
+		if before.is("begin") && t.is("atomic") {
+			return true
+		}
+	}
+	return false
 }
 
 // withoutVerticalTabs drops the backslash of each \v in an escape string. The parser is PostgreSQL 17's, to which
