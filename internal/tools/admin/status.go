@@ -94,7 +94,7 @@ func (s Status) printViews(w io.Writer) {
 		}
 		return []any{n.ID, n.Address, n.Zone, n.describe(), n.SchemaVersion, hosts[n.ID], n.Moving, shardsLed[n.ID], humanize.Bytes(uint64(bytes[n.ID]))}
 	})
-	fmt.Fprintf(w, "\n%d of %d nodes are live. %d of %d shards have a leader. They hold %s.\n",
+	fmt.Fprintf(w, "\n%d of %d nodes are live. %d of %d shards have a leader. Their files hold %s, without the latest writes.\n",
 		live, members, len(s.Shards)-shardsLed[0], len(s.Shards), humanize.Bytes(uint64(total)))
 	if len(s.Jobs) > 0 {
 		fmt.Fprintln(w)
