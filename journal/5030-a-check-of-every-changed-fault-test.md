@@ -3,7 +3,7 @@
 Status: current.
 Subject: Fault tests and the checker.
 
-An independent check read the difference from `e213b35d` to `2ba716e0` in every test that existed then, in the harness, in torture, in the simulation and in `.ci`. It asked whether each is as strict as before.
+An independent check read the difference from `e213b35d` to `cac6bf93` in every test that existed then, in the harness, in torture, in the simulation and in `.ci`. It asked whether each is as strict as before.
 [4601](4601-a-check-of-the-tests-that-the-block-rule-changed.md) and [5020](5020-a-check-of-the-commit-protocol-and-of-bulk-work.md) have judged a part, which is not repeated. Four tests that are newer than `e213b35d` were read too, since they had been changed with the code or after a failure.
 
 **No changed test hid a wrong answer or a lost write. Six had been eased, and are mended. One strict form no longer holds, by design.**
