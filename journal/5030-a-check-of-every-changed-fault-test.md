@@ -21,7 +21,7 @@ An independent check read the difference from `e213b35d` to `cac6bf93` in every 
 
 **The test of the culprit was wrong, and not the product.** The share is an estimate from probes at random moments. In 5,000 trials each, stalls for 10% of the time counted as grave in none, 13% in 963, 20% in 4,833 and 40% in all. So a case at 13% asserted the luck of its seed.
 
-**The old form at 3 ms fails at 400 nodes:** the members get 8,800 rounds a second, and its bound was 6,000. That bound was given up on purpose. At 250 nodes it holds, with 5,290 against 5,400. X, and no rule of safety.
+**The old form at 3 ms fails at 400 nodes:** the members get 8,800 rounds a second, and its bound was 6,000. That bound was given up on purpose. At 250 nodes it holds, with 5,290 against 5,400. It is a ration, and no rule of safety.
 On 250 machines the members got no more calls than before ([4911](4911-faults-and-the-hot-order-on-250-machines.md)). Nobody has run 400. The column for 3 ms in 4704 is now that for 7 ms.
 
 ## As strict
