@@ -89,8 +89,8 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alone bool, alter
 	return c.command, err
 }
 
-var errDetachedInBlock = pgerr.New(pgerr.ActiveTransaction, "a job with ledgerline.detach, or a change to a publication, cannot share a transaction with other changes").
-	WithHint("Run it in a transaction of its own, or turn ledgerline.detach off.")
+var errDetachedInBlock = pgerr.New(pgerr.ActiveTransaction, "a bulk job, a job with ledgerline.detach, or a change to a publication, cannot share a transaction with other changes").
+	WithHint("Run it in a transaction of its own. Other DDL can share one with ledgerline.detach off.")
 
 // postpone has the block's commit begin the detached jobs of a statement. It reports the ids that they will have.
 func (b *txnBlock) postpone(ctx context.Context, c schemaChange, report func(change.JobID) error) error {
