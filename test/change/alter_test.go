@@ -622,7 +622,8 @@ func TestCrashesDuringMigrations(t *testing.T) {
 	crash("change.committed", "done")
 	f.wantRows(state, "2|migrated|1")
 
-	f.killOwnerAt("filling", "ALTER TABLE orders ADD n serial, ALTER code TYPE text", "done")
+	// The shards' leaders fill their rows, and the owner need not lead one.
+	f.killOwnerAt("filling", "ALTER TABLE orders ADD n serial, ALTER code TYPE text", "done", f.bystander, f.victim)
 	f.wantRows("SELECT count(DISTINCT n), max(code) FROM orders", fmt.Sprint(loadedRows, "|999"))
 	f.wantNoLeak()
 }

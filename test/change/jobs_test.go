@@ -21,14 +21,20 @@ var (
 
 // killOwnerAt begins a job through the owner, and kills it at a point, so that
 // the job loses its client too. It returns once the node is back.
-func (f *fixture) killOwnerAt(point, statement, wantStatus string) {
+// The workers may reach the point in the owner's place, and stay there until it is dead.
+func (f *fixture) killOwnerAt(point, statement, wantStatus string, workers ...*testcluster.Node) {
 	f.Helper()
 	f.Logf("killing node %d at %s", f.owner.ID, point)
-	p := f.hold("change." + point)
+	held := testcluster.Points{f.owner.Point("change." + point)}
+	for _, n := range workers {
+		held = append(held, n.Point("change."+point))
+	}
+	held.Hold()
 	f.owner.Connect().Go(statement)
-	p.AwaitHeld()
+	held.AwaitHeld()
 	id := f.admin.Int("SELECT max(id) FROM ledgerline.jobs")
 	f.owner.Kill()
+	held[1:].Release()
 	f.awaitEnd(id, wantStatus)
 	f.owner.Restart()
 	f.awaitServing()
