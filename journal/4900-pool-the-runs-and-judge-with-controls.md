@@ -30,6 +30,6 @@ The search now warms up first, tries each doubling from 32 to 2,048 until the ra
 
 ## The first series
 
-The first run of the mended benchmark had half an hour, so three builds and no controls ([raw results](../bench/results/tallow-pooled.txt)). Its host was busy, and one commit's peak ranged from 54,000 to 80,000.
+The first run of the mended benchmark had half an hour, so three builds and no controls (raw results: `git show 6c905b32:bench/results/tallow-pooled.txt`). Its host was busy, and one commit's peak ranged from 54,000 to 80,000.
 Our peak was at 1,024 connections in every run. At half of that the last release took 6.7 to 11.8 s, where the manual had quoted 4.3 at 512; we cannot tell how much of that is the host.
-The one quiet turn built in 2.8 s at PostgreSQL's rate. A full series, with controls and on a quiet machine, is still owed.
+The one quiet turn built in 2.8 s at PostgreSQL's rate. A full series, with controls and on a quiet machine, is still owed; [4915](4915-four-systems-side-by-side.md) comes closer.
