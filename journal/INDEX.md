@@ -1508,3 +1508,4 @@ This page is generated. [README.md](README.md) says how.
 | [4902](4902-where-the-time-goes-on-250-machines.md) | Where the time goes, on 250 machines and on the slice | current. [4903](4903-the-relays-on-250-machines.md) has the same table after the relays were mended |
 | [4903](4903-the-relays-on-250-machines.md) | Do the relays relieve the members on 250 machines? | current |
 | [4911](4911-faults-and-the-hot-order-on-250-machines.md) | Faults and the hot order, on 250 machines | current. It follows [4903](4903-the-relays-on-250-machines.md) |
+| [4915](4915-four-systems-side-by-side.md) | The baseline, the last release, this code and PostgreSQL, side by side | current. It follows the first series of [4900](4900-pool-the-runs-and-judge-with-controls.md) |
