@@ -32,7 +32,7 @@ Each records what clients send and get back. Nodes were killed, paused, frozen t
 | A [key on an empty table](4831-a-key-for-an-empty-table.md) loses an insert, or admits a duplicate | 234 races with plain and open inserts, under 14 faults. 7313, 8415. Old snapshots, cursors and undo answered as in `e213b35d`. |
 | A [remembered verdict](4791-remember-a-predicates-verdicts.md), the memtable's plain copy or a [raced task](4830-race-the-tail-of-a-phase.md) spoils an index | 417 partial indexes on 26 predicates, with values such as `-0`, `1.00` and a column added later, each compared with its table. One run had ten nodes behind relays, which stalled in turn. 7314, 7315, 8411, 8412. |
 | A [buffered](4790-where-a-builds-cpu-goes.md) file is cut off by a full disk | Two of those runs shrank a real file system to what it held. Five writes of the store's files failed, and all 634 wide commits came back whole. |
-| [`restore --table`](5001-one-table-is-restored-in-a-schema-of-its-own.md) touches the live table, or repeats a serial value | 20 tables with renamed sequences, quotes, dots and taken names, twice; and six restores that were each killed five times, often with a node. The live rows, definitions and sequences stayed as they were. 7321, 7322, 8416, 8417. |
+| [`restore --table`](5001-one-table-is-restored-in-a-schema-of-its-own.md) touches the live table, or repeats a serial value | 20 tables with renamed sequences, quotes, dots and taken names, twice; and six restores that were each killed up to five times, often with a node. The live rows, definitions and sequences stayed as they were. 7321, 7322, 8416, 8417. |
 | [`DMY`](5000-encodings-day-first-dates-and-first-ranks.md), `LATIN1`, first ranks or `ANY` change an answer | 3,300 statements against PostgreSQL, twice, with views, defaults, bulk jobs and two sessions that share plans |
 | The new views, or `EXPLAIN ANALYZE`, show another's statements or rows | A few cases by hand, with two users and a barrier view |
 
