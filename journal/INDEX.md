@@ -1458,6 +1458,7 @@ This page is generated. [README.md](README.md) says how.
 | [5020](5020-a-check-of-the-commit-protocol-and-of-bulk-work.md) | An independent check of the commit protocol, detours, worker copies and bulk work | current |
 | [5026](5026-a-check-of-upgrades-power-cuts-and-the-feed.md) | An independent check of the upgrade, power cuts, the feed and the new privileges | current |
 | [5030](5030-a-check-of-every-changed-fault-test.md) | A check of every fault test that has changed since `e213b35d` | current |
+| [5031](5031-the-last-fault-check-of-the-redesigns.md) | The last fault check of the redesigns | current |
 | [5032](5032-the-full-ci-and-the-old-reproductions.md) | The full CI, the reproductions of earlier bugs, and the stress cases | current |
 
 ### Bugs that independent checks found
