@@ -29,7 +29,7 @@ func TestAnUpgradeUnderTrafficFailsNothingOnTheOtherNodes(t *testing.T) {
 	const noElections = "replica.long-election-timeout"
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 8, Release: testcluster.LastRelease, Faults: []string{noElections}})
 	setup := c.Node(1).Connect()
-	if version := c.Node(1).Version(); version != wire.OldestServed {
+	if version := c.Node(1).Version(); version != wire.Newest-1 {
 		t.Fatalf("the cluster was founded with version %d", version)
 	}
 	traffic.Load(setup, rows)

@@ -147,7 +147,7 @@ func TestWorkerProcessesShuffleDuringAndAfterAnUpgrade(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := &cluster{t: t, Cluster: testcluster.Start(t, testcluster.Options{
-				Shards: 6, Secure: secure, Release: testcluster.LastRelease, Faults: []string{"spool.spill"}, Flags: []string{"--memory", "512MB", "--lease", "2s"},
+				Shards: 6, Secure: secure, Release: testcluster.FormatSix, Faults: []string{"spool.spill"}, Flags: []string{"--memory", "512MB", "--lease", "2s"},
 			})}
 			hits := func(point string) int { return c.sum(func(n *testcluster.Node) int { return n.Point(point).Hits() }) }
 			upgrade := func(n *testcluster.Node) {

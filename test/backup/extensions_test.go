@@ -29,7 +29,7 @@ func TestALaterTwinTakesOverNoStoredCall(t *testing.T) {
 // The last release let a twin come after the calls of an extension's function.
 func TestADatabaseFromBeforeHasEachExtensionWithoutATwin(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: testcluster.FormatSix})
 	old := c.Node(1).Connect()
 	old.Do(`CREATE TABLE t (s varchar(9) CHECK (similarity(s, s) = 1), id uuid DEFAULT uuid_generate_v4()); INSERT INTO t VALUES ('a');
 		CREATE INDEX ON t USING gin (s gin_trgm_ops);

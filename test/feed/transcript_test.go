@@ -133,7 +133,7 @@ func TestOnlyAPublishedTablePaysForATranscriptAndNotForLong(t *testing.T) {
 
 func TestAPublicationOfTheLastReleaseGetsTranscriptsAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease, Flags: []string{"--retention", "1h"}})
+	cluster := testcluster.Start(t, testcluster.Options{Release: testcluster.FormatSix, Flags: []string{"--retention", "1h"}})
 	conn := cluster.Node(3).Connect()
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int, w int)")
 	c := subscribe(t, conn, "p", "FOR TABLE t")

@@ -10,7 +10,7 @@ import (
 // A node of format 6 knows of no lock on a column, so until the upgrade has ended a block locks the whole table.
 func TestABlockThatDropsAColumnKeepsEveryNodesWritersOutDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.LastRelease, Flags: []string{"--lease", "1m"}})
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.FormatSix, Flags: []string{"--lease", "1m"}})
 	c.Node(1).Upgrade()
 	c.Node(1).Restart()
 	c.Node(1).AwaitServing()

@@ -12,7 +12,7 @@ import (
 // A node of the last release makes the changes.
 func TestABlockMissesNoDefaultDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.FormatSix})
 	c.Node(1).Upgrade()
 	c.Node(1).Restart()
 	c.Node(1).AwaitServing()

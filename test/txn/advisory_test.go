@@ -222,7 +222,7 @@ func TestAClientsLockIsNotTakenForAWaitForAJob(t *testing.T) {
 
 func TestEachDatabaseHasItsOwnAdvisoryLocksThroughoutAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Release: testcluster.LastRelease})
+	c := testcluster.Start(t, testcluster.Options{Release: testcluster.FormatSix})
 	c.Node(1).Connect().Do("CREATE DATABASE shop")
 	expect := func(conn *testcluster.Conn, sql, want string) {
 		t.Helper()

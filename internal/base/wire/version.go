@@ -22,14 +22,16 @@ const (
 	V5 Version = 5
 	// V6 adds what test/format's golden files list beyond version 5.
 	V6 Version = 6
-	// V7 adds what they list beyond version 6. No release has written it yet, so every new field and method joins it.
+	// V7 adds what they list beyond version 6.
 	V7 Version = 7
+	// V8 adds what they list beyond version 7. No release has written it yet, so every new field and method joins it.
+	V8 Version = 8
 
 	// This binary joins a cluster, and opens a directory, of any version from Oldest to Newest. It serves
 	// only once the cluster has risen to OldestServed, so no other code need allow for an earlier one.
 	Oldest       = V3
 	OldestServed = V6
-	Newest       = V7
+	Newest       = V8
 )
 
 // A Range is the versions that a binary supports, both ends included.
@@ -41,7 +43,7 @@ func Supported() Range {
 	case fault.On("version.next"):
 		return Range{Oldest, Newest + 1}
 	case fault.On("version.last"):
-		return Range{Oldest, OldestServed}
+		return Range{Oldest, Newest - 1}
 	}
 	return Range{Oldest, Newest}
 }

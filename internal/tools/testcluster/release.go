@@ -13,10 +13,13 @@ import (
 )
 
 // Releases are the commits that have been released, oldest first.
-var Releases = []string{"ee25312", "2f7de1f", "4942465", "32c6bd69", LastRelease}
+var Releases = []string{"ee25312", "2f7de1f", "4942465", "32c6bd69", FormatSix, LastRelease}
 
 // LastRelease is the commit from which a running cluster must upgrade node by node.
-const LastRelease = "e213b35d"
+const LastRelease = "6a23687c"
+
+// FormatSix is the oldest release beside whose nodes this binary serves.
+const FormatSix = "e213b35d"
 
 // Release returns the path of a released commit's ledgerline, with fault points. It builds that from git's
 // history, once for all checkouts. Without the history, as in an archive or a shallow clone, it skips the test,
