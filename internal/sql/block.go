@@ -95,6 +95,8 @@ type blockState struct {
 	usedFirst bool             // firstTxn has been handed out
 	lapses    uint64           // of the node's lease, when txn began
 	statement *table.Statement // the one that is running
+
+	owesSnapshot bool // see noteParsed
 }
 
 type savepoint struct {

@@ -52,6 +52,7 @@ func (s *Session) Prepare(ctx context.Context, name, text string, parameterOIDs 
 	}
 	if err == nil {
 		err = s.addStatement(ctx, name, q, footprint)
+		s.block.noteParsed(q.tree)
 	}
 	return locate(err, text, part.Offset)
 }
@@ -184,6 +185,7 @@ func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, se
 		return err
 	}
 	s.block.enter()
+	s.block.noteParsed(statement.query.tree)
 	if err := s.portals.bind(name, statement, args, formats); err != nil {
 		return err
 	}
@@ -249,7 +251,7 @@ func (s *Session) Flush(ctx context.Context) (err error) {
 	defer s.finishCall(&err)
 	ctx, timer := s.startTimer(ctx)
 	defer timer.pause()
-	return s.openBound(ctx, nil)
+	return s.beforeAnswer(ctx)
 }
 
 // ChargeUnnamedPortal is called when a connection releases the memory of a Bind

@@ -61,8 +61,8 @@ func (s *Session) admitRoutines(p *Portal, planned *plan.Plan, schema *catalog.S
 
 // keepFirstSchema follows the snapshot of a block that may keep its catalogs. It reports whether the statement must take
 // another: the snapshot of a dump must not have a transaction's rows without its definitions.
-func (s *Session) keepFirstSchema(ctx context.Context, p *Portal, schema *catalog.Schema) (again bool, _ error) {
-	if !p.target.plan.UsesTables && len(schema.Reservers()) > 0 {
+func (s *Session) keepFirstSchema(ctx context.Context, usesTables bool, schema *catalog.Schema) (again bool, _ error) {
+	if !usesTables && len(schema.Reservers()) > 0 {
 		s.block.txn.ForgetSnapshot()
 		return true, s.planner.awaitInstalls(ctx, schema)
 	}

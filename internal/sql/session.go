@@ -163,7 +163,7 @@ func (s *Session) Sync(ctx context.Context) (err error) {
 	ctx, timer := s.startTimer(ctx)
 	defer timer.stop()
 	if s.block.kind == explicit {
-		return s.openBound(ctx, nil)
+		return s.beforeAnswer(ctx)
 	}
 	s.block.period++
 	return s.block.endImplicit(ctx)

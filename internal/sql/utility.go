@@ -25,6 +25,13 @@ func (s *Session) runUtility(ctx context.Context, p *Portal, last bool) (command
 		return "", err
 	}
 	alone := last && s.block.kind == implicit && s.block.statements == 1 // in its transaction
+	// A cursor takes the snapshot itself, after its table locks.
+	tree, endsBlock := p.target.query.tree, last && s.block.kind == implicit
+	if !endsBlock && s.calls.env == nil && !precedesSnapshot(tree) && tree.GetDeclareCursorStmt() == nil {
+		if err := s.fixSnapshot(ctx); err != nil {
+			return "", err
+		}
+	}
 	switch statement := p.target.query.tree.Node.(type) {
 	case *pg.Node_TransactionStmt:
 		return s.block.control(ctx, statement.TransactionStmt)

@@ -276,8 +276,9 @@ func (c *cluster) scan(ctx context.Context, query string, into ...any) error {
 	return c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return conn.QueryRow(ctx, query).Scan(into...) })
 }
 
+// collect parses and runs a query in one request. As a block's first, it then has its schema and its snapshot from one moment.
 func collect[Row any](ctx context.Context, conn *pgx.Conn, query string) ([]Row, error) {
-	rows, _ := conn.Query(ctx, query)
+	rows, _ := conn.Query(ctx, query, pgx.QueryExecModeExec)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Row])
 }
 
