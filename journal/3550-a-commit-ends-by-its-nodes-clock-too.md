@@ -1,6 +1,6 @@
 # A commit ends by its node's clock too
 
-Status: current.
+Status: current; [6310](6310-count-a-lease-from-elapsed-time.md) mends what it left.
 Subject: Time (bug).
 
 **How it showed.** A reading of the code: [3391](3391-a-lease-ends-by-its-holders-clock-too.md) left it. No seed has shown it.

@@ -1,6 +1,6 @@
 # Positions and ids in the feed rise
 
-Status: current.
+Status: current; [6303](6303-commits-lie-on-a-grid-and-leave-room.md) changes the positions of changes.
 Subject: The change feed.
 
 **The problem,** from a reading of the code. A transaction's nth change had the LSN of its commit minus n, and its id was the low 32 bits of its timestamp, which wrap every 4.3 s.

@@ -1,6 +1,6 @@
 # Mark reads by key, and run the commit wait beside replication
 
-Status: current.
+Status: current; [6300](6300-a-commit-follows-what-it-waited-for.md) limits the early timestamp.
 Subject: Time.
 
 ## The problem

@@ -230,6 +230,7 @@ func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, e
 			return false, err
 		}
 	}
+	l.session.block.txn.NoteOutside()
 	if err := l.reader.Next(row); err != nil {
 		l.ended = err == io.EOF
 		if l.ended {

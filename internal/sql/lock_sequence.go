@@ -71,8 +71,11 @@ func drawsFrom(schema *catalog.Schema, t *catalog.Table, counters []catalog.Sequ
 func (v *variables) lockToDraw(ctx context.Context, schema *catalog.Schema, sequence *catalog.Sequence) (*catalog.Sequence, error) {
 	locks := &v.block.locks
 	before := locks.Savepoint()
-	if err := locks.AwaitWrite(ctx, catalog.TableID(sequence.ID), v.settings.LockTimeout); err != nil {
-		return nil, err
+	if !locks.TryWrite(catalog.TableID(sequence.ID)) {
+		v.block.txn.NoteOutside()
+		if err := locks.AwaitWrite(ctx, catalog.TableID(sequence.ID), v.settings.LockTimeout); err != nil {
+			return nil, err
+		}
 	}
 	if latest := v.block.engine.Leases.Latest(); locks.Savepoint() > before && latest.Version > schema.Version {
 		if heir := latest.HeirOf(sequence.ID, schema.Published()); heir != nil {

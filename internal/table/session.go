@@ -38,6 +38,16 @@ type Fencing interface {
 	Deadline(ctx context.Context, needed time.Duration) (base.Timestamp, error)
 }
 
+// A RefusalWatcher is a Fencing that is also told when an attempt has certainly failed. Until its next Deadline the
+// transaction then cannot commit, and may wait for another session.
+type RefusalWatcher interface{ NoteRefusal() }
+
+func (s *session) noteRefusal(failure error) {
+	if watcher, watches := s.fencing.(RefusalWatcher); watches && !pgerr.Is(failure, pgerr.CompletionUnknown) {
+		watcher.NoteRefusal()
+	}
+}
+
 // SetFencing gives the transaction its session's Fencing.
 func (t *Txn) SetFencing(fencing Fencing) { t.session.fencing = fencing }
 

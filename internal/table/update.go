@@ -47,7 +47,7 @@ const minPushedLockTimeout = time.Second
 // costly expression.
 func (s *Statement) PushUpdate(ctx context.Context, r *PushedUpdate) (result UpdateResult, done bool, err error) {
 	t := s.txn
-	if !s.isAlone() || t.MayHoldLocks() || t.session.isFenced() || r.changesEntries() || r.isTooLarge() || t.session.lockTimeout != 0 && t.session.lockTimeout < minPushedLockTimeout {
+	if !s.isAlone() || t.MayHoldLocks() || t.session.isFenced() || t.heardOutside || r.changesEntries() || r.isTooLarge() || t.session.lockTimeout != 0 && t.session.lockTimeout < minPushedLockTimeout {
 		return result, false, nil
 	}
 	table, key, err := t.db.target(r)

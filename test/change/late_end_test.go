@@ -53,3 +53,27 @@ func TestANodeWhoseTimeStandsStillLosesItsLease(t *testing.T) {
 	node.SetFault("clock.stand-still", false)
 	await("")
 }
+
+// The time quorum is ahead of every clock, so cluster time stands still, and a node renews its lease meanwhile. It then
+// sends a commit, and is cut off from etcd. The commit reaches its shards a period later.
+func TestNoCommitOutlastsALeaseFromWhenTimeStoodStill(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease, Faults: []string{"clock.no-step"}})
+	conn, renewed, sending := f.victim.Connect(), f.victim.Point("lease.renewed"), f.victim.Point("txn.before-prepare")
+	sending.Hold()
+	f.victim.SetFault("clock.leap", true)
+	conn.Do("SELECT FROM orders WHERE id = 1")
+	renewed.AwaitHits(renewed.Hits() + 2) // the first may have been asked for earlier
+	written := conn.Go("INSERT INTO orders VALUES ($1, 0, $1, 'late')", free)
+	sending.AwaitHeld()
+	f.victim.SetFault("cut-etcd", true)
+	time.Sleep(shortLease + shortLease/100)
+	sending.Release()
+	if err := <-written; testcluster.Code(err) != pgerr.CannotConnectNow {
+		t.Errorf("the insert gave %v", err)
+	}
+	var rows int
+	testcluster.Eventually(f, "a count", func() error {
+		return f.admin.QueryRow(f.Context(), "SELECT count(*) FROM orders WHERE note = 'late'").Scan(&rows)
+	})
+	f.want("rows written", rows, 0)
+}

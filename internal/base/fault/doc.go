@@ -36,11 +36,14 @@
 //   - clock.relays: It asks the time quorum through a relay, however small the cluster is.
 //   - clock.two-relays: Its group has two relays, as beyond 128 nodes.
 //   - clock.stand-still: Its time stays where it was when this was first on, as when the time quorum is ahead of its sample.
+//   - clock.leap, clock.no-step: It puts the time quorum 3.6 s ahead, once, as a new epoch can. As the timekeeper it does not
+//     follow that, as if there were none.
 //   - clock.long-lead: It reads keys 30 ms ahead of a snapshot whose round is under way, as if that were very slow.
 //   - clock.stepped: Its wall clock steps forward by 50 ms.
 //   - clock.wall-ahead, clock.wall-at-end: Set from the start: a cold start finds the wall clock two hours fast, or a
 //     second short of the last timestamp.
 //   - clock.wide: Its uncertainty interval is 30 ms wider on each side, as after a slow probe.
+//   - clock.far: Its Earliest is 50 ms behind, and no message raises it, as if all had come over a slow link.
 //   - clock.very-wide: The same by 500 ms, which outlasts a commit even on a slow machine.
 //   - txn.delay-comparison: It does not compare the shards that it holds with their partners, and so serves none of them.
 //   - txn.await-silent-gateways: It recovers nothing of a gateway that does not answer, so a commit that a test holds stays
@@ -126,6 +129,8 @@
 //   - sql.no-snapshot-wait: the wait until a snapshot that outlasts its statement has passed
 //   - txn.no-commit-wait: the wait until a commit's timestamp has passed
 //   - shard.no-read-marks: a commit's place above the reads of its keys
+//   - shard.no-release-mark, table.trust-first-round: a commit's place above a wait: for a row lock whose holder commits
+//     nothing, and for anything outside the shards
 //   - shard.no-leader-lease: the leader's read lease
 //   - disk.trust-cache: writing the end of each log again at a start; the loss shows after disk.fail-sync
 //   - raftlog.no-fsync: syncing the Raft log, except for its disk epochs; the loss shows when every node is killed under
@@ -156,6 +161,7 @@
 //     again.
 //   - clock.following: The timekeeper is about to give the time quorum other members.
 //   - clock.sealed: The node has sealed an epoch of the time quorum, and has not written the next.
+//   - lease.renewed: etcd has granted or extended the node's lease.
 //   - lease.unconfirmed: Too few nodes confirmed the time for a statement, which asks again.
 //   - table.objecting: A write met a possible duplicate in a unique index that was being validated, and is about to commit
 //     with an objection.

@@ -75,6 +75,9 @@ func (c *Clock) readAsTimekeeper() reading {
 		o.resign()
 		return reading{}
 	}
+	if fault.On("clock.no-step") {
+		reached = 0
+	}
 	if lag := o.stepTo(reached, now); lag > loggedStep {
 		slog.Warn("cluster time steps forward: a machine was frozen, or most members of the time quorum have restarted", "by", lag)
 		signal(o.stepped)

@@ -10,20 +10,18 @@ import (
 type Extent struct {
 	// Changes is at least how many it has. It is the same each time that the transaction is read.
 	Changes uint64
-	// Follows is the time of the last earlier commit to any of its rows, or 0.
-	Follows base.Timestamp
 }
 
 func (e Extent) plus(other Extent) Extent {
-	return Extent{e.Changes + other.Changes, max(e.Follows, other.Follows)}
+	return Extent{e.Changes + other.Changes}
 }
 
 // maxExtents is how many a period keeps in memory. A transaction may so come to have several in the sorter, which add up.
 const maxExtents = 1 << 12
 
 // count adds to the Extent of the transaction of a time.
-func (p *period) count(at base.Timestamp, changes uint64, follows base.Timestamp) error {
-	p.extents[at] = p.extents[at].plus(Extent{changes, follows})
+func (p *period) count(at base.Timestamp, changes uint64) error {
+	p.extents[at] = p.extents[at].plus(Extent{changes})
 	if len(p.extents) < maxExtents {
 		return nil
 	}
@@ -35,7 +33,7 @@ func (p *period) addExtents() error {
 	be := binary.BigEndian
 	for at, e := range p.extents {
 		p.key = append(be.AppendUint64(p.key[:0], uint64(at)), ofExtent)
-		p.key = be.AppendUint64(be.AppendUint64(p.key, e.Changes), uint64(e.Follows))
+		p.key = be.AppendUint64(p.key, e.Changes)
 		p.bytes += len(p.key)
 		if err := p.sorter.Add(p.key, nil); err != nil {
 			return err
@@ -51,5 +49,5 @@ func extentIn(key []byte) (at base.Timestamp, _ Extent, isExtent bool) {
 		return 0, Extent{}, false
 	}
 	be := binary.BigEndian
-	return base.Timestamp(be.Uint64(key)), Extent{be.Uint64(key[9:]), base.Timestamp(be.Uint64(key[17:]))}, true
+	return base.Timestamp(be.Uint64(key)), Extent{be.Uint64(key[9:])}, true
 }

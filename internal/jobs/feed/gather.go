@@ -11,7 +11,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/schema/catalog"
@@ -173,7 +172,7 @@ func (p *period) gatherSnapshot(ctx context.Context, s snapshot) error {
 		if s.phase == emptying {
 			c.Existed, c.Exists, c.Before, c.After = true, false, c.After, nil
 		}
-		return cmp.Or(p.count(s.at, 1, 0), p.add(s.step, s.phase, 0, c))
+		return cmp.Or(p.count(s.at, 1), p.add(s.step, s.phase, 0, c))
 	})
 }
 
@@ -187,8 +186,7 @@ func (p *period) tablesOf(in phase) map[base.IndexID]published {
 
 func (p *period) request(source shard.ChangeSource, indexes ...base.IndexID) shard.ChangesRequest {
 	slices.Sort(indexes)
-	dated := p.service.Plane.Version() >= wire.V7
-	return shard.ChangesRequest{Indexes: indexes, After: p.Position, Through: p.through, Source: source, Dated: dated}
+	return shard.ChangesRequest{Indexes: indexes, After: p.Position, Through: p.through, Source: source}
 }
 
 // fetch shows visit what some shards have for a request, one change at a time.

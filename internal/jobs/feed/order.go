@@ -78,7 +78,7 @@ func placeOf(key []byte) (step, phase) {
 // addChange adds an insertion, an update or a deletion to each phase that needs it.
 func (p *period) addChange(s step, number uint32, c *shard.Change) error {
 	const mostMessages = 3 // a displaced row's two, and its retraction
-	if err := p.count(s.at, mostMessages, c.Follows); err != nil {
+	if err := p.count(s.at, mostMessages); err != nil {
 		return err
 	}
 	c.Time = s.at

@@ -60,7 +60,7 @@ func (p *period) addTruncation(in step, tables []Relation) error {
 		return nil
 	}
 	p.truncated[in] = tables
-	return cmp.Or(p.count(in.at, 1, 0), p.add(in, truncating, 0, &shard.Change{}))
+	return cmp.Or(p.count(in.at, 1), p.add(in, truncating, 0, &shard.Change{}))
 }
 
 // noteReplaced decides what is sent of one table of following.

@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 )
@@ -109,7 +110,7 @@ func (s *Service) CreateSlot(ctx context.Context, name string, database catalog.
 			return nil, pgerr.New(pgerr.DuplicateObject, "replication slot %q already exists", name)
 		}
 		now, err := s.Clock.Now()
-		c.Confirmed, c.Holder = max(start, now.Latest), newHolder(pid, now.Latest)
+		c.Confirmed, c.Holder = shardapi.GridCeiling(max(start, now.Latest)), newHolder(pid, now.Latest)
 		return &c.Slot, err
 	})
 	if err != nil {

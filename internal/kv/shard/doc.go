@@ -35,6 +35,8 @@
 //     prepare result for it (dependency.go).
 //  8. A shard that is sealed for a split has no prepare, and serves no read, lock or attempt. Nor
 //     does a new shard, until it has all of its parent's versions and watermarks (split.go, child.go).
+//  9. An attempt that a row lock could have held up commits above every time that had passed when the lock's holder
+//     was asked to end. Either the holder commits here, or its release closes the past (releaseUncommitted).
 //
 // # Parts
 //

@@ -118,7 +118,7 @@ type ChangesRequest struct {
 	After, Through base.Timestamp
 	Source         ChangeSource
 	From           ChangesCursor // zero for the first page
-	Dated          bool          // each Change is to have its Follows; since wire.V7
+	Dated          bool          // each Change is to have its Follows; only nodes of wire.V7 ask that
 }
 
 // Wire implements wire.Message.

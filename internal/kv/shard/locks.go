@@ -220,9 +220,27 @@ func (l *leader) breakLocks(ctx context.Context, txn shardapi.ID) error {
 			return err
 		}
 	}
+	l.releaseUncommitted(txn)
+	return nil
+}
+
+// releaseUncommitted ends a transaction that commits nothing on this shard. An attempt that its locks have held up may
+// have a timestamp from before that wait, and no commit of the holder's will raise it (invariant 9). The attempt need
+// not be in a queue: it may still be on its way here.
+func (l *leader) releaseUncommitted(txn shardapi.ID) {
+	if l.locks.HasConfirmed(txn) && !fault.On("shard.no-release-mark") {
+		l.closePast()
+	}
 	l.locks.Release(txn)
 	l.validations.release(txn)
-	return nil
+}
+
+// closePast puts all later proposals above the present, and so above every time that had passed at the sender of the
+// message in hand. That needs no read lease, since a successor does the same when it begins.
+func (l *leader) closePast() {
+	now, _ := l.host.clock.Now() // zero if the clock is not synchronized
+	reached, _ := l.host.clock.Reached()
+	l.highest = max(l.highest, now.Latest, reached)
 }
 
 // awaitPast is the commit wait for a lock's earlier holders that have left their row as it was. Without
@@ -263,7 +281,7 @@ func (l *leader) lockOne(ctx context.Context, req *shardapi.LockRequest, target 
 	if target.Existing {
 		entry, err = l.readLocked(ctx, target)
 		if err != nil || entry.Time == 0 {
-			return entry, shardapi.ID{}, err
+			return l.findGone(req.Txn, entry, err)
 		}
 	}
 	if fault.On("shard.no-unique-lock") && target.Prefix {
@@ -282,7 +300,19 @@ func (l *leader) lockOne(ctx context.Context, req *shardapi.LockRequest, target 
 	if !target.Unread {
 		entry, err = l.readLocked(ctx, target)
 	}
+	if target.Existing && err == nil && entry.Time == 0 { // the holder before it has deleted the row
+		l.locks.GiveUp(target.Index, target.Bytes, req.Txn)
+	}
 	return entry, holder, err
+}
+
+// findGone answers a request for a row that does not exist, or could not be read. If the request is back from
+// a wait, the row's lock may have been granted to it meanwhile.
+func (l *leader) findGone(txn shardapi.ID, entry shardapi.LockedEntry, err error) (shardapi.LockedEntry, shardapi.ID, error) {
+	if err == nil {
+		l.locks.Forfeit(txn)
+	}
+	return entry, shardapi.ID{}, err
 }
 
 // intentsUnder returns those that a lock's holder must wait for.

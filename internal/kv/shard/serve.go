@@ -116,10 +116,7 @@ func (h *Host) serveResolve(_ base.NodeID, msg *resolution) {
 }
 
 func (h *Host) serveRelease(_ base.NodeID, msg *shardapi.Reference) {
-	h.ifLeader(msg.Shard, func(l *leader) {
-		l.locks.Release(msg.ID)
-		l.validations.release(msg.ID)
-	})
+	h.ifLeader(msg.Shard, func(l *leader) { l.releaseUncommitted(msg.ID) })
 }
 
 // serveAsLeader calls serve with the shard's mutex held, if this node leads it. If it does

@@ -39,7 +39,7 @@ func (l *leader) pushedUpdate(ctx context.Context, req *shardapi.PushedUpdateReq
 		return asReply(nil, err)
 	}
 	in := newIntent(&shardapi.Attempt{ID: req.ID, Txn: req.ID, SchemaLease: req.SchemaLease, Writes: shardapi.Pack(shardapi.Write{Key: req.Key, Expect: shardapi.Tentative})})
-	in.releasesEarly = true
+	in.Spacing, in.releasesEarly = req.Spacing, true
 	if err := l.latch(ctx, in); err != nil {
 		return asReply(nil, err)
 	}

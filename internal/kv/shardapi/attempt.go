@@ -155,6 +155,9 @@ type Attempt struct {
 	// Reads must not have changed since Snapshot. SERIALIZABLE sets them.
 	Reads    []Span
 	Snapshot base.Timestamp
+
+	// Spacing is logged, since a later leader must raise a dependent attempt to the same timestamp. It is new in wire.V8.
+	Spacing Spacing
 }
 
 // Wire implements wire.Message.
@@ -167,6 +170,9 @@ func (a *Attempt) Wire(c *wire.Codec) {
 	a.Writes.Wire(c)
 	wire.Messages(c, &a.Reads)
 	wire.Int(c, &a.Snapshot)
+	if c.Since(wire.V8, a.Spacing != 0) {
+		wire.Uint(c, &a.Spacing)
+	}
 }
 
 // attemptOverhead is what an attempt adds to a log entry beside its writes, usually at most.

@@ -573,6 +573,7 @@ type PushedUpdateRequest struct {
 	SchemaLease SchemaLease
 	Key         Key
 	Pushdown    []byte
+	Spacing     Spacing // new in wire.V8
 }
 
 // Wire implements wire.Message.
@@ -581,6 +582,9 @@ func (r *PushedUpdateRequest) Wire(c *wire.Codec) {
 	r.SchemaLease.Wire(c)
 	r.Key.Wire(c)
 	c.Bytes(&r.Pushdown)
+	if c.Since(wire.V8, r.Spacing != 0) {
+		wire.Uint(c, &r.Spacing)
+	}
 }
 
 // A PrepareReply carries a shard's prepare result.

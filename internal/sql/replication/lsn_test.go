@@ -1,20 +1,27 @@
 package replication
 
 import (
+	"math/rand/v2"
 	"testing"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/jobs/feed"
+	"ledgerline/internal/kv/shardapi"
 )
 
-func TestTheFirstChangeIsAboveEarlierChangesToItsRows(t *testing.T) {
-	for extent, want := range map[feed.Extent]LSN{
-		{Changes: 1}:                1000,
-		{Changes: 10, Follows: 500}: 991,
-		{Changes: 10, Follows: 995}: 996,
-		{Changes: 10, Follows: 999}: 1000,
-	} {
-		if got := firstChange(feed.Transaction{At: 1000, Extent: extent}); got != want {
-			t.Errorf("%+v: got %d, want %d", extent, got, want)
+// The earlier commit may be as close as the shards allow, and each write may be sent as three changes.
+func TestChangesFitBetweenTwoCommitsAndOffTheirGrid(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		earlier, writes := shardapi.GridCeiling(base.Timestamp(1<<60+random.Int64N(100))), 1+random.IntN(1<<random.IntN(20))
+		at, changes := shardapi.SpacingFor(writes).After(earlier), uint64(1+random.IntN(3*writes))
+		first := firstChange(feed.Transaction{At: at, Extent: feed.Extent{Changes: changes}})
+		last := first + LSN(changeStep*(changes-1))
+		if first <= After(earlier) || last > LSN(at)-LSN(changes) {
+			t.Fatalf("%d changes between %d and %d lie from %d to %d", changes, earlier, at, first, last)
+		}
+		if first%changeStep == LSN(at)%changeStep || first%changeStep == idleAt(base.Timestamp(random.Int64()))%changeStep {
+			t.Fatalf("a change at %d can share its position with a commit or a keepalive", first)
 		}
 	}
 }

@@ -34,12 +34,11 @@ type description struct {
 	key     []int // the slots that identify a row, or nil if all do
 }
 
-// send sends a change. Changes have rising positions, since consumers order them by those. None is beyond its commit's,
-// or a consumer could name that position before it has the whole transaction.
+// send sends a change. Changes have rising positions, since consumers order them by those.
 func (e *encoder) send(message []byte) error {
 	e.buffer = message[:0]
 	position := e.next
-	e.next = min(e.next+1, LSN(e.at))
+	e.next += changeStep
 	return e.out.data(position, message, false)
 }
 

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/jobs/feed"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
@@ -103,7 +104,8 @@ func Current(ctx context.Context, s *feed.Service) (LSN, error) {
 	if err != nil {
 		return 0, err
 	}
-	return After(now.Latest), s.Clock.WaitPast(ctx, now.Latest)
+	through := shardapi.GridCeiling(now.Latest)
+	return After(through), s.Clock.WaitPast(ctx, through)
 }
 
 func (s *Sender) identify(ctx context.Context) error {

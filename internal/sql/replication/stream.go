@@ -108,7 +108,7 @@ func (w *walStream) run(ctx context.Context, reader *feed.Reader, sink feed.Sink
 		if err := reader.Next(ctx, sink); err != nil {
 			return err
 		}
-		w.sent.Store(uint64(After(reader.Position)))
+		w.sent.Store(max(w.sent.Load(), uint64(idleAt(reader.Position))))
 		if err := w.keepalive(false); err != nil {
 			return err
 		}

@@ -17,6 +17,10 @@ var repeatable = []string{
 	"ledgerline.definition_changes_since", "ledgerline.last_changes_since", "ledgerline.shape", "ledgerline.shapes_at", "ledgerline.has_backup",
 }
 
+// prompt lists the volatile functions that tell a statement nothing of other sessions' commits, and do not wait for
+// them, or else say so themselves. After any other, the statement's commit has the time confirmed again.
+var prompt = []string{"current_setting", "set_config", "set_limit", "nextval", "currval", "lastval", "ledgerline.shard_of"}
+
 // noteEffects makes a function tell its session of its lasting effects. One that returns false has had none.
 // It also makes the function wait until the statement's time is confirmed.
 func noteEffects(f *expr.Func) {
@@ -24,9 +28,13 @@ func noteEffects(f *expr.Func) {
 		return
 	}
 	eval, lasts := f.Eval, !slices.Contains(repeatable, f.Name) && !advisoryLocks[f.Name].Transaction
+	isPrompt := slices.Contains(prompt, f.Name)
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		if err := sessionOf(env).Statement().SettleConfirmation(env.Context); err != nil {
 			return datum.Null, err
+		}
+		if !isPrompt {
+			sessionOf(env).Statement().NoteOutside()
 		}
 		if !lasts {
 			return eval(env, args)
@@ -49,6 +57,7 @@ func withEffects(source *plan.Source) *plan.Source {
 		if err := sessionOf(env).Statement().SettleConfirmation(env.Context); err != nil {
 			return nil, err
 		}
+		sessionOf(env).Statement().NoteOutside()
 		sessionOf(env).NoteEffect()
 		return rows(env, args)
 	}

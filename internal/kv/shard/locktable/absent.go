@@ -3,6 +3,8 @@ package locktable
 import (
 	"slices"
 	"time"
+
+	"ledgerline/internal/base"
 )
 
 // A waiter returns to its gateway after each timeout, and usually asks again a moment later. Meanwhile it
@@ -43,11 +45,38 @@ func (t *Table[T]) endAbsence(txn T, wanted *lock[T]) {
 	}
 }
 
+// Forfeit ends the absence of a transaction that no longer wants the lock for which it has waited.
+func (t *Table[T]) Forfeit(txn T) { t.endAbsence(txn, nil) }
+
+// GiveUp releases one lock of a transaction, in whatever modes it has that. Its gateway must not have been told of the lock.
+func (t *Table[T]) GiveUp(index base.IndexID, key []byte, txn T) {
+	l := t.byKey[lockKey{index, string(key)}]
+	if l == nil {
+		return
+	}
+	if i := l.shareOf(txn); i >= 0 {
+		h := l.sharers[i].holding
+		h.shared, l.sharers = without(h.shared, l), slices.Delete(l.sharers, i, i+1)
+		t.handOn(l)
+	}
+	t.giveUp(l, txn)
+}
+
 // giveUp releases one lock of a transaction, if it is a holder of that.
 func (t *Table[T]) giveUp(l *lock[T], txn T) {
 	if i := l.position(txn); i >= 0 {
 		h := l.holders[i]
-		h.locks = slices.DeleteFunc(h.locks, func(other *lock[T]) bool { return other == l })
+		h.locks = without(h.locks, l)
 		t.leave(l, i)
 	}
+}
+
+// without removes a lock from a transaction's list. It looks from the end, where the latest grant is.
+func without[T comparable](locks []*lock[T], l *lock[T]) []*lock[T] {
+	for i, other := range slices.Backward(locks) {
+		if other == l {
+			return slices.Delete(locks, i, i+1)
+		}
+	}
+	return locks
 }
