@@ -107,8 +107,10 @@ func (b *txnBlock) commitWithChannelActions(ctx context.Context) error {
 		}
 		if b.txn != nil {
 			b.txn.SetFencing(intentFencing{&b.advisory, intent})
+			b.txn.NoteOutside() // the commit must lie above all the notifications that etcd had before the intent
 		}
 	}
+	previous := b.lastCommit
 	err := b.commitTxn(ctx)
 	b.keepChannelActions(0)
 	if err == nil && len(changes) > 0 {
@@ -118,7 +120,11 @@ func (b *txnBlock) commitWithChannelActions(ctx context.Context) error {
 	case intent == nil:
 	case err == nil:
 		fault.Reach("sql.notifying")
-		intent.Publish(ctx, items)
+		var committed base.Timestamp
+		if b.lastCommit != previous {
+			committed = b.lastCommit
+		}
+		intent.Publish(ctx, items, committed, b.listener)
 	case pgerr.Is(err, pgerr.CompletionUnknown):
 		intent.Abandon()
 	default:
@@ -151,6 +157,7 @@ func (intentFencing) HoldsAny() bool { return true }
 
 // Deadline implements table.Fencing.
 func (f intentFencing) Deadline(ctx context.Context, needed time.Duration) (base.Timestamp, error) {
+	f.intent.Pin()
 	deadline, err := f.intent.Deadline(ctx, needed)
 	if err != nil || !f.locks.HoldsAny() {
 		return deadline, err
@@ -158,6 +165,9 @@ func (f intentFencing) Deadline(ctx context.Context, needed time.Duration) (base
 	locked, err := f.locks.Deadline(ctx, needed)
 	return min(deadline, cmp.Or(locked, deadline)), err
 }
+
+// NoteRefusal implements table.RefusalWatcher.
+func (f intentFencing) NoteRefusal() { f.intent.Unpin() }
 
 // Notify runs NOTIFY and pg_notify.
 func (v *variables) Notify(ctx context.Context, channel, payload string) error {

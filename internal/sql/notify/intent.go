@@ -28,6 +28,7 @@ var errNoIntent = pgerr.New(pgerr.CannotConnectNow, "cannot NOTIFY while the clu
 type promise struct {
 	Open     []Channel `json:",omitempty"`
 	Deadline base.Timestamp
+	Floors   []base.Timestamp `json:",omitempty"` // one for each of Open, since wire.V8: see order.go
 }
 
 // An Intent is that of one transaction to notify. It ends with one of Publish, Withdraw and Abandon.
@@ -36,6 +37,7 @@ type Intent struct {
 	channel  Channel
 	after    uint64         // the last batch that does not cover it
 	deadline base.Timestamp // the last that Deadline has returned
+	floor    base.Timestamp // 0 unless it is pinned
 }
 
 // Intend comes before the commit of a transaction that has notifications.
@@ -50,11 +52,15 @@ func (h *Hub) Intend(items []*Notification) *Intent {
 }
 
 func (h *Hub) intend(channel Channel) *Intent {
-	if h.open[channel] == 0 && len(h.open) >= maxOpen {
+	if h.open[channel] == nil && len(h.open) >= maxOpen {
 		channel = anyChannel
 	}
-	h.open[channel]++
-	return &Intent{hub: h, channel: channel, after: h.taken}
+	if h.open[channel] == nil {
+		h.open[channel] = map[*Intent]bool{}
+	}
+	i := &Intent{hub: h, channel: channel, after: h.taken}
+	h.open[channel][i] = true
+	return i
 }
 
 // Deadline waits until etcd has the intent, and returns the latest timestamp that its commit may have.
@@ -88,7 +94,7 @@ func (i *Intent) Deadline(ctx context.Context, needed time.Duration) (base.Times
 }
 
 // Withdraw follows a commit that has certainly failed.
-func (i *Intent) Withdraw() { i.hub.enqueue(nil, i.channel) }
+func (i *Intent) Withdraw() { i.hub.enqueue(nil, i) }
 
 // Abandon follows a commit whose outcome is unknown. Listeners are disconnected only once it can no longer happen,
 // so that one that comes back and reads its tables misses nothing.
@@ -150,7 +156,7 @@ func (h *Hub) expire(passed base.Timestamp) {
 			return false
 		}
 		b := h.tail(0)
-		b.closes = append(b.closes, i.channel)
+		b.closes = append(b.closes, i)
 		if !slices.Contains(b.Lost, i.channel) {
 			b.Lost = append(b.Lost, i.channel)
 		}
@@ -162,6 +168,7 @@ func (h *Hub) expire(passed base.Timestamp) {
 			h.disconnect(p.Open)
 		}
 	}
+	h.wakeListeners()
 }
 
 func (h *Hub) disconnect(channels []Channel) {

@@ -18,7 +18,7 @@ type Listener struct {
 
 	// The Hub's mutex guards these.
 	channels map[Channel]bool
-	backlog  []*Notification
+	backlog  []*Notification // in the order of their timestamps
 	bytes    int
 	send     func([]*Notification) // nil while it is paused
 	woken    bool                  // a goroutine is about to take the backlog
@@ -46,7 +46,7 @@ func (l *Listener) Change(changes ...Change) {
 			l.unlisten(c.Channel)
 		}
 	}
-	for _, n := range l.take() {
+	for _, n := range l.take(len(l.backlog)) {
 		if l.channels[n.Channel] {
 			l.add(n)
 		}
@@ -107,7 +107,7 @@ func (l *Listener) drain() {
 	l.hub.mu.Lock()
 	send := l.send
 	if send != nil {
-		items = l.take()
+		items = l.take(l.due())
 	}
 	l.woken = false
 	l.hub.mu.Unlock()
@@ -125,13 +125,22 @@ func (l *Listener) drain() {
 }
 
 func (l *Listener) add(n *Notification) {
-	l.backlog, l.bytes = append(l.backlog, n), l.bytes+n.Bytes()
+	l.backlog, l.bytes = slices.Insert(l.backlog, l.placeFor(n.At), n), l.bytes+n.Bytes()
 	l.hub.backlogBytes += n.Bytes()
+	l.hub.backlogged[l] = true
 }
 
-func (l *Listener) take() (items []*Notification) {
-	l.hub.backlogBytes -= l.bytes
-	items, l.backlog, l.bytes = l.backlog, nil, 0
+// take removes the first notifications from the backlog.
+func (l *Listener) take(count int) (items []*Notification) {
+	items, l.backlog = l.backlog[:count], slices.Clone(l.backlog[count:])
+	for _, n := range items {
+		l.bytes -= n.Bytes()
+		l.hub.backlogBytes -= n.Bytes()
+	}
+	if len(l.backlog) == 0 {
+		l.backlog = nil
+		delete(l.hub.backlogged, l)
+	}
 	return items
 }
 
@@ -144,7 +153,7 @@ func (l *Listener) Disconnect() {
 
 func (l *Listener) disconnect(cause *pgerr.Error) {
 	l.unlisten(Channel{})
-	l.take()
+	l.take(len(l.backlog))
 	l.terminate(cause)
 }
 
@@ -160,9 +169,6 @@ func (h *Hub) distribute(items []*Notification) {
 			l.add(n)
 			if h.backlogBytes > h.budget && l.bytes > minBacklog {
 				l.disconnect(errBehind)
-			} else if l.send != nil && !l.woken {
-				l.woken = true
-				go l.drain()
 			}
 		}
 	}

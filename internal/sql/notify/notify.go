@@ -1,14 +1,14 @@
 // Package notify carries the notifications of NOTIFY to the sessions that LISTEN, on all nodes.
 //
 // After a transaction has committed, its node writes its notifications to a key of its own in etcd, together with
-// all others that are waiting. A node that has had a listener watches those keys, and so etcd's revisions order them.
+// all others that are waiting. A node that has had a listener watches those keys.
 //
 // Each write also names the channels of the node's commits that are under way, and a deadline for them, which the
 // shards enforce. A commit begins only once etcd has that [Intent].
 //
 // Invariants:
 //
-//   - All listeners get notifications in one order, and none twice.
+//   - All listeners get notifications in the order of their commits (order.go), and none twice.
 //   - A listener gets each that etcd has taken since its LISTEN, or it is disconnected.
 //   - If a node misses its deadline, or cannot learn a commit's outcome, those channels' listeners are disconnected
 //     after the deadline.
@@ -18,7 +18,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +29,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 )
@@ -54,11 +54,12 @@ type Channel struct {
 	Name     string
 }
 
-// A Notification is immutable.
+// A Notification is immutable once it is published.
 type Notification struct {
 	Channel
 	Payload string
-	PID     int32 // of the session that sent it
+	PID     int32          // of the session that sent it
+	At      base.Timestamp `json:",omitzero"` // of its commit, since wire.V8
 }
 
 // Bytes returns about how much memory it takes.
@@ -71,7 +72,7 @@ type batch struct {
 	Items []*Notification
 	Lost  []Channel `json:",omitempty"` // of commits whose outcome is unknown
 
-	closes  []Channel // one for each intent that ends with it
+	closes  []*Intent // that end with it
 	bytes   int
 	written chan struct{}
 }
@@ -86,6 +87,7 @@ type Plane interface {
 	Watch(ctx context.Context, prefix string, apply func(control.Update))
 	Self() base.NodeID
 	Size() int
+	Version() wire.Version
 }
 
 // A Hub serves one node.
@@ -104,11 +106,13 @@ type Hub struct {
 	queue        []*batch
 	queueBytes   int
 	seen         map[string]position // by key; nil until the watch has begun
-	advanced     chan struct{}       // closed and replaced when seen changes
+	advanced     chan struct{}       // closed and replaced when seen or promises change
 	listeners    map[Channel]map[*Listener]bool
+	backlogged   map[*Listener]bool
 	backlogBytes int
 
-	open           map[Channel]int // counts this node's intents
+	open           map[Channel]map[*Intent]bool // this node's
+	idleFloor      base.Timestamp               // the last floor that an intent had which was not pinned
 	abandoned      []*Intent
 	taken, stored  uint64         // the last batch that has left the queue, and the last that etcd has
 	deadline       base.Timestamp // no later batch has an earlier one
@@ -121,8 +125,9 @@ type Hub struct {
 func NewHub(plane Plane, clock *clock.Clock, bytes int) *Hub {
 	return &Hub{
 		plane: plane, budget: bytes / 2, last: position{Process: rand.Uint64()}, listeners: map[Channel]map[*Listener]bool{},
-		clock: clock, open: map[Channel]int{}, wrote: make(chan struct{}), promises: map[uint64]promise{},
-		wanted: make(chan struct{}, 1), queued: make(chan struct{}, 1), watching: make(chan struct{}), advanced: make(chan struct{}),
+		clock: clock, open: map[Channel]map[*Intent]bool{}, wrote: make(chan struct{}), promises: map[uint64]promise{},
+		backlogged: map[*Listener]bool{},
+		wanted:     make(chan struct{}, 1), queued: make(chan struct{}, 1), watching: make(chan struct{}), advanced: make(chan struct{}),
 	}
 }
 
@@ -157,14 +162,14 @@ func (h *Hub) Run(ctx context.Context) {
 		return
 	}
 	limiter := rate.NewLimiter(clusterRate, 8*maxBatchBytes) // JSON takes up to six bytes for one
-	var latest base.Timestamp
+	var now clock.Interval
 	readClock := func() bool {
-		now, err := h.clock.Now()
-		latest = now.Latest
+		var err error
+		now, err = h.clock.Now()
 		return err == nil
 	}
 	for retry(ctx, readClock) {
-		b := h.next(latest)
+		b := h.next(now, h.plane.Version() >= wire.V8)
 		if b == nil {
 			await(ctx, h.queued)
 			continue
@@ -188,7 +193,8 @@ func retry(ctx context.Context, try func() bool) bool {
 	return false
 }
 
-func (h *Hub) next(now base.Timestamp) *batch {
+// next returns the batch to write, or nil. ordered says that all nodes go by timestamps and floors.
+func (h *Hub) next(now clock.Interval, ordered bool) *batch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.queue) == 0 {
@@ -196,14 +202,20 @@ func (h *Hub) next(now base.Timestamp) *batch {
 	}
 	b := h.queue[0]
 	h.queue, h.queueBytes = slices.Delete(h.queue, 0, 1), h.queueBytes-b.bytes
-	for _, channel := range b.closes {
-		h.open[channel]--
-		if h.open[channel] == 0 {
-			delete(h.open, channel)
+	for _, i := range b.closes {
+		delete(h.open[i.channel], i)
+		if len(h.open[i.channel]) == 0 {
+			delete(h.open, i.channel)
 		}
 	}
-	h.taken, h.deadline = b.Serial, max(h.deadline, now.Add(term))
-	b.promise = promise{slices.Collect(maps.Keys(h.open)), h.deadline}
+	h.taken, h.deadline, h.idleFloor = b.Serial, max(h.deadline, now.Latest.Add(term)), max(h.idleFloor, now.Earliest)
+	b.Deadline = h.deadline
+	for channel, intents := range h.open {
+		b.Open = append(b.Open, channel)
+		if ordered {
+			b.Floors = append(b.Floors, h.floorOf(intents))
+		}
+	}
 	return b
 }
 
@@ -244,17 +256,24 @@ func (h *Hub) CheckRoom() error {
 	return nil
 }
 
-// Publish sends those of a transaction that has committed. It returns once they are ordered before any later
-// transaction's, and this node's own listeners have them.
-func (i *Intent) Publish(ctx context.Context, items []*Notification) {
+// Publish sends those of a transaction that has committed at a time, which is 0 if it has written nothing. It returns
+// once this node's listeners have them, and the session's own, which may be nil, can be sent them.
+func (i *Intent) Publish(ctx context.Context, items []*Notification, committed base.Timestamp, own *Listener) {
 	h := i.hub
+	var at base.Timestamp
+	if h.plane.Version() >= wire.V8 {
+		at = i.stamp(ctx, committed)
+	}
+	for _, n := range items {
+		n.At = at
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	b := h.enqueue(items, i.channel)
+	b := h.enqueue(items, i)
 	for next := b.written; next != nil && await(ctx, next); {
 		h.mu.Lock()
 		next = h.advanced
-		if h.seen == nil || h.seen[h.key()].covers(b.position) {
+		if h.seen == nil || h.seen[h.key()].covers(b.position) && (own == nil || own.due() >= own.placeFor(at)) {
 			next = nil
 		}
 		h.mu.Unlock()
@@ -266,7 +285,7 @@ func (p position) covers(other position) bool {
 }
 
 // enqueue ends an intent. It returns the batch that has the last item.
-func (h *Hub) enqueue(items []*Notification, intended Channel) *batch {
+func (h *Hub) enqueue(items []*Notification, ended *Intent) *batch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	b := h.tail(0)
@@ -274,7 +293,7 @@ func (h *Hub) enqueue(items []*Notification, intended Channel) *batch {
 		b = h.tail(n.Bytes())
 		b.Items, b.bytes, h.queueBytes = append(b.Items, n), b.bytes+n.Bytes(), h.queueBytes+n.Bytes()
 	}
-	b.closes = append(b.closes, intended)
+	b.closes = append(b.closes, ended)
 	return b
 }
 
@@ -328,6 +347,5 @@ func (h *Hub) receive(update control.Update) {
 			h.disconnect(b.Lost)
 		}
 	}
-	close(h.advanced)
-	h.advanced = make(chan struct{})
+	h.wakeListeners()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 )
 
@@ -68,7 +69,7 @@ func TestAListenerThatTakesNothingIsDisconnected(t *testing.T) {
 
 // relay gives a hub all that another has queued, as written at time 0.
 func relay(from, to *Hub) {
-	for b := from.next(0); b != nil; b = from.next(0) {
+	for b := from.next(clock.Interval{}, true); b != nil; b = from.next(clock.Interval{}, true) {
 		value, _ := json.Marshal(b)
 		to.receive(control.Update{Changes: []control.Change{{Key: prefix + "3", Value: value}}})
 	}
