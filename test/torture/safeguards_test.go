@@ -40,6 +40,7 @@ var safeguards = []struct {
 	lease         time.Duration // short, unless it is set
 	retention     time.Duration // likewise
 	mayNotRecover bool          // replicas may diverge, so the cluster need not recover
+	waits         bool          // the run has that variant
 }{
 	// A catch-up covers the delete-only state: it replays the removals that a node has missed.
 	{name: "delete-only state", switches: []string{"table.skip-delete-only", "change.no-side-log"}, scenario: lagBehind, caughtBy: []string{"index"}, lease: longLease},
@@ -52,6 +53,7 @@ var safeguards = []struct {
 	// Reading ahead mostly covers the pin: it takes the side log before that is collected.
 	{name: "pin", switches: []string{"shard.no-pin", "catchup.no-read-ahead"}, scenario: ingestLate, caughtBy: []string{"index"}},
 	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
+	{name: "mark of a rollback", switches: []string{"shard.no-release-mark"}, scenario: letWritesWait, caughtBy: []string{"real-time"}, lease: longLease, waits: true},
 	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: longLease, mayNotRecover: true},
 	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks, mayNotRecover: true},
 	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: raceOnSlowDisks, caughtBy: []string{"unique"}, lease: longLease},
@@ -66,7 +68,7 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 			testcluster.AwaitTurn(t, busyNodes)
 			config := torture.Config{
 				Seed: 1, Nodes: 3, Shards: shards, Lease: cmp.Or(safeguard.lease, 2*time.Second), Retention: safeguard.retention,
-				Duration: longestScenario, Scenario: safeguard.scenario, Light: true,
+				Duration: longestScenario, Scenario: safeguard.scenario, Light: true, Waits: safeguard.waits,
 			}
 			if *keepSafeguards {
 				if report := run(t, config); len(report.Violations) > 0 {

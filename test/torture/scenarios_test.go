@@ -251,3 +251,8 @@ func leasedVersion(ctx context.Context, node *nemesis.Node) float64 {
 	metrics, _ := scrape.Metrics(ctx, node.HTTP)
 	return metrics["ledgerline_lease_version"]
 }
+
+// letWritesWait needs no fault. Any other commit or scan on a waiter's shard hides the race, so it takes many waits.
+func letWritesWait(ctx context.Context, _ *nemesis.Nemesis, clients *client.Clients) {
+	clients.Build(ctx, func(_, _ func()) { clients.AwaitWaits(ctx, 100) })
+}

@@ -49,7 +49,7 @@ type Config struct {
 	WaitTimeout time.Duration // for each thing that must happen once the faults are over
 
 	Light, Skew, HotRow, MoreSQL, Migrations, ForeignKeys, Moves, Fleet, Rolling bool // see Variants
-	Ranged, Inverted, Splits, Locks, TableLocks, Grown, Bulk                     bool // likewise
+	Ranged, Inverted, Splits, Locks, TableLocks, Grown, Bulk, Waits              bool // likewise
 
 	DSNs []string // if set, an external cluster, and no faults are injected; otherwise:
 
@@ -277,7 +277,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, disrupt f
 		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), WaitTimeout: cmp.Or(r.WaitTimeout, defaultWaitTimeout),
 		Light: r.Light, Ranged: r.Ranged, Inverted: r.Inverted, Skew: r.Skew, HotRow: r.HotRow, Numbered: local != nil, Recorder: r.recorder,
 		Slowdown: r.simulation.Slowdown, Blind: r.Simulation != nil || r.MoreSQL, MoreSQL: r.MoreSQL, Migrations: r.Migrations, ForeignKeys: r.ForeignKeys, Rereads: r.Splits,
-		Locks: r.Locks, TableLocks: r.TableLocks, Bulk: r.Bulk,
+		Locks: r.Locks, TableLocks: r.TableLocks, Bulk: r.Bulk, Waits: r.Waits,
 	})
 	if err != nil {
 		return err

@@ -34,6 +34,7 @@ func (c *Config) Variants() []Variant {
 		{"foreign-keys", "also tables with foreign keys, keys that are added under traffic, and advisory locks", &c.ForeignKeys, []string{client.ChildRefused, client.OrphanAudit}},
 		{"locks", "also row locks as mutexes, and statements of many shapes that lock or write several rows, or change their keys", &c.Locks, []string{client.NumberDrawn, client.MutexHeld}},
 		{"table-locks", "also LOCK TABLE, and blocks with DDL that move or copy the rows of a table under writes", &c.TableLocks, []string{client.TableLocked, client.MixedBlock}},
+		{"waits", "also lone writes that wait for a lock whose holder rolls back", &c.Waits, []string{client.WaitJudged}},
 		{"ranged", "primary keys and indexes are routed by range, and audits read their first and last entries", &c.Ranged, []string{client.RangedAudit}},
 		{"inverted", "about half of the indexes are inverted, on arrays, JSON, trigrams and lexemes", &c.Inverted, []string{client.InvertedAudit}},
 		{"bulk", "also a table that is filled with rows that spill, and then changed by a bulk job", &c.Bulk, []string{client.Refilled, client.BulkDone}},

@@ -107,6 +107,7 @@ func drawDesign(seed uint64) design {
 		c.Switches = append(c.Switches, "table.never-plain")
 	}
 	c.Inverted = seed >= firstInvertedSeed && seed%3 != 0
+	c.Waits = seed >= firstSeveredSeed && seed%3 == 1
 	drawn := design{hardware: h, Config: c}
 	if seed%10 == 6 || seed%10 == 8 { // which leaves those of seeds.txt as they were
 		drawn.add([]string{nemesis.Freeze})

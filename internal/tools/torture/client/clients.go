@@ -38,6 +38,7 @@ type Config struct {
 	ForeignKeys bool          // see foreignkeys.go
 	Locks       bool          // see locks.go
 	TableLocks  bool          // see tablelocks.go
+	Waits       bool          // see waits.go
 	Bulk        bool          // see bulk.go
 	Ranged      bool          // see ranged.go
 	Inverted    bool          // see inverted.go
@@ -63,6 +64,7 @@ type Clients struct {
 	tasks   chan task
 	streams atomic.Uint64
 	tokens  atomic.Int64
+	waits   atomic.Int64 // that have been judged
 	lives   sync.Map     // key to the life in which some client last saw it
 	recent  atomic.Int64 // a snapshot of a moment ago
 	reads   atomic.Int64 // answered so far
@@ -140,6 +142,11 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 			return nil, err
 		}
 	}
+	if c.Waits {
+		if err := c.createWaits(ctx, first); err != nil {
+			return nil, err
+		}
+	}
 	if c.TableLocks {
 		if err := c.createPostOffice(ctx, first); err != nil {
 			return nil, err
@@ -205,6 +212,9 @@ func (c *Clients) Start(ctx context.Context) {
 				c.newSession(random).claimCounters(ctx, mutexGroup, groups)
 			})
 		}
+	}
+	for key := 1; c.Waits && key <= waitPairs; key++ {
+		start(func(ctx context.Context, random *rand.Rand) { c.keepWaiting(ctx, random, key) })
 	}
 	if c.Bulk {
 		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).runBulk(ctx) })
