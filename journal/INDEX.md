@@ -439,10 +439,11 @@ This page is generated. [README.md](README.md) says how.
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
 | [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
 | [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
-| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
+| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current; [6300](6300-a-commit-follows-what-it-waited-for.md) limits the early timestamp |
 | [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
 | [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current. [4910](4910-a-read-waited-for-its-round.md) lets the ration rise while the members answer quickly |
 | [4910](4910-a-read-waited-for-its-round.md) | Shorten the wait for a round in a large cluster | current. It adds to [4704](4704-let-slow-rounds-mean-fewer.md) |
+| [6300](6300-a-commit-follows-what-it-waited-for.md) | A commit follows all that passed while it waited | current |
 
 ### Bugs that independent checks found
 
@@ -477,9 +478,12 @@ This page is generated. [README.md](README.md) says how.
 | [3391](3391-a-lease-ends-by-its-holders-clock-too.md) | A lease ends by its holder's clock too | current |
 | [3422](3422-a-frozen-node-called-itself-ready.md) | A frozen node called itself ready | current |
 | [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
-| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
+| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current; [6310](6310-count-a-lease-from-elapsed-time.md) mends what it left |
 | [4700](4700-a-kept-snapshot-must-have-passed.md) | A snapshot that outlasts its statement must have passed | current |
 | [4866](4866-a-timekeeper-that-nobody-reaches-resigns.md) | A timekeeper that nobody reaches resigns | current |
+| [6301](6301-a-snapshot-had-an-update-that-was-waiting.md) | A snapshot had an update that was still waiting | current |
+| [6302](6302-a-waiter-preceded-the-holder-of-its-advisory-lock.md) | A waiter committed before the holder of its advisory lock | current |
+| [6310](6310-count-a-lease-from-elapsed-time.md) | A lease is counted from the time that has elapsed | current |
 
 ## Transactions, isolation and locks
 
@@ -564,6 +568,8 @@ This page is generated. [README.md](README.md) says how.
 | [3385](3385-one-cut-link.md) | One cut link fails statements | superseded by [4861](4861-a-detour-around-a-cut-link.md) |
 | [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
 | [4871](4871-a-read-gives-up-as-its-later-lock-would.md) | A read gives up as its later lock would | current |
+| [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
+| [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
 
 ## Foreign keys and constraints
 
@@ -864,6 +870,7 @@ This page is generated. [README.md](README.md) says how.
 | [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
 | [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
+| [6306](6306-notifications-came-out-of-order.md) | Notifications came in another order than their commits | current |
 
 ## The change feed
 
@@ -872,7 +879,8 @@ This page is generated. [README.md](README.md) says how.
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | current |
 | [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | superseded in part by [4100](4100-the-feed-sends-writes.md) and [4101](4101-positions-and-ids-in-the-feed-rise.md) |
 | [4100](4100-the-feed-sends-writes.md) | The feed sends writes, and not just outcomes | current |
-| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current |
+| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current; [6303](6303-commits-lie-on-a-grid-and-leave-room.md) changes the positions of changes |
+| [6303](6303-commits-lie-on-a-grid-and-leave-room.md) | Commits lie on a grid, and leave room for their changes | current |
 
 ### Bugs that independent checks found
 
@@ -899,6 +907,7 @@ This page is generated. [README.md](README.md) says how.
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [4500](4500-a-check-of-the-feed-and-of-panics.md) | An independent check of transcripts, panics and advisory locks | current |
 | [5040](5040-no-row-moves-between-the-parts-of-a-feed.md) | No row moves between the parts of a feed | current |
+| [6304](6304-debezium-skipped-changes.md) | Debezium skipped changes after a restart | current |
 
 ## Backups, restores and undo
 
