@@ -124,14 +124,16 @@ func TestNoPositionIsUsedTwiceOnAHotRow(t *testing.T) {
 			if at <= last || at%shardapi.GridStep <= 1 {
 				t.Fatalf("a change is at %d, after %d; the last commit has ended at %d", at, last, ended)
 			}
-			if last = at; message.Type() == pglogrepl.MessageTypeUpdate {
+			last = at
+			if message.Type() == pglogrepl.MessageTypeUpdate {
 				updates++
 			}
 		}
 	}
 	c.start(cluster.Node(2))
 	for range 8 {
-		if c.catchUp(conn, func([]change) {}); c.position%shardapi.GridStep != 1 {
+		c.catchUp(conn, func([]change) {})
+		if c.position%shardapi.GridStep != 1 {
 			t.Fatalf("a keepalive has %d, which a change may have too", c.position)
 		}
 	}

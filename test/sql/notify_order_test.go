@@ -72,7 +72,8 @@ func TestNotificationsArriveInTheOrderOfTheirCommits(t *testing.T) {
 	if err := <-sent; err != nil {
 		t.Fatal(err)
 	}
-	if got += " " + hear(listener, 1); got != "first second" {
+	got += " " + hear(listener, 1)
+	if got != "first second" {
 		t.Errorf("beside a commit that waits, the listener has heard %q", got)
 	}
 }

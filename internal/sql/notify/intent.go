@@ -63,6 +63,15 @@ func (h *Hub) intend(channel Channel) *Intent {
 	return i
 }
 
+// close takes the intent out of the node's promise. The caller holds the Hub's mutex.
+func (i *Intent) close() {
+	open := i.hub.open
+	delete(open[i.channel], i)
+	if len(open[i.channel]) == 0 {
+		delete(open, i.channel)
+	}
+}
+
 // Deadline waits until etcd has the intent, and returns the latest timestamp that its commit may have.
 // needed is how long the commit expects to take, or 0 if that is short.
 func (i *Intent) Deadline(ctx context.Context, needed time.Duration) (base.Timestamp, error) {
@@ -156,7 +165,7 @@ func (h *Hub) expire(passed base.Timestamp) {
 			return false
 		}
 		b := h.tail(0)
-		b.closes = append(b.closes, i)
+		b.closes = append(b.closes, i.close)
 		if !slices.Contains(b.Lost, i.channel) {
 			b.Lost = append(b.Lost, i.channel)
 		}

@@ -72,7 +72,7 @@ type batch struct {
 	Items []*Notification
 	Lost  []Channel `json:",omitempty"` // of commits whose outcome is unknown
 
-	closes  []*Intent // that end with it
+	closes  []func() // one for each intent that ends with it
 	bytes   int
 	written chan struct{}
 }
@@ -202,11 +202,8 @@ func (h *Hub) next(now clock.Interval, ordered bool) *batch {
 	}
 	b := h.queue[0]
 	h.queue, h.queueBytes = slices.Delete(h.queue, 0, 1), h.queueBytes-b.bytes
-	for _, i := range b.closes {
-		delete(h.open[i.channel], i)
-		if len(h.open[i.channel]) == 0 {
-			delete(h.open, i.channel)
-		}
+	for _, end := range b.closes {
+		end()
 	}
 	h.taken, h.deadline, h.idleFloor = b.Serial, max(h.deadline, now.Latest.Add(term)), max(h.idleFloor, now.Earliest)
 	b.Deadline = h.deadline
@@ -293,7 +290,7 @@ func (h *Hub) enqueue(items []*Notification, ended *Intent) *batch {
 		b = h.tail(n.Bytes())
 		b.Items, b.bytes, h.queueBytes = append(b.Items, n), b.bytes+n.Bytes(), h.queueBytes+n.Bytes()
 	}
-	b.closes = append(b.closes, ended)
+	b.closes = append(b.closes, ended.close)
 	return b
 }
 
