@@ -44,6 +44,7 @@ INSERT INTO codes VALUES (1, 'éé1'), (2, 'a1'), (3, 'b2')
 /* since 6 */ SELECT nextval('shop.numbers')
 /* since 6 */ CREATE ROLE team
 /* since 6 */ GRANT team TO reader
+/* since 6 */ GRANT USAGE ON SEQUENCE shop.numbers TO team
 /* since 6 */ GRANT USAGE ON SCHEMA shop TO team
 /* since 6 */ CREATE PUBLICATION items FOR TABLE shop.items
 SELECT ledgerline.wait_job(ledgerline.split_shards(3))
