@@ -27,7 +27,7 @@ func isDetachable(tree *pg.Node) bool {
 
 // jobs returns the node's jobs, as the session's user may use them.
 func (s *Session) jobs() *change.Jobs {
-	jobs := s.engine.Jobs.WithLockTimeout(s.settings.LockTimeout)
+	jobs := s.engine.Jobs.WithLockTimeout(s.settings.LockTimeout).Fenced(s.block.advisory.Fence)
 	if s.restrictedBy != nil {
 		return jobs.Restricted()
 	}

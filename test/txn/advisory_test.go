@@ -53,6 +53,48 @@ func TestAnAdvisoryLockEndsOnlyWithItsSession(t *testing.T) {
 	}
 }
 
+// These statements take effect in etcd, where no shard holds them to a deadline.
+func TestAPausedHolderChangesNoDefinitionOrSequence(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	paused, next := c.Node(1), c.Node(2).Connect()
+	next.Do("CREATE TABLE t (id int PRIMARY KEY, v int); CREATE ROLE r; CREATE SEQUENCE unused; CREATE SEQUENCE served")
+	next.Do("SELECT nextval('served')")
+	var outcomes []<-chan error
+	statements := map[string][]string{
+		"change.recording": {"CREATE TABLE late (id int)", "CREATE INDEX late_index ON t (v)", "GRANT SELECT ON t TO r"},
+		"sequence.setting": {"SELECT setval('unused', 50)", "SELECT setval('served', 1000000)"},
+	}
+	for point, some := range statements {
+		paused.Point(point).Hold()
+		for i, statement := range some {
+			holder := paused.Connect()
+			holder.Do("SELECT pg_advisory_lock_shared(7)")
+			outcomes = append(outcomes, holder.Go(statement))
+			paused.Point(point).AwaitHits(i + 1)
+		}
+	}
+	// A node that is cut off ends its sessions in time, but cannot recall a write that it has sent.
+	paused.SetFault("advisory.keep-sessions", true)
+	paused.Pause()
+	next.Do("SELECT pg_advisory_lock(7)")
+	paused.Resume()
+	paused.AwaitServing()
+	for point := range statements {
+		paused.Point(point).Release()
+	}
+	for _, outcome := range outcomes {
+		if err := <-outcome; testcluster.Code(err) != pgerr.AdminShutdown {
+			t.Errorf("a statement of the former holder gave %v", err)
+		}
+	}
+	next.Do("SELECT ledgerline.wait_job(id) FROM ledgerline.jobs")
+	const state = "SELECT to_regclass('late'), to_regclass('late_index'), has_table_privilege('r', 't', 'SELECT'), nextval('unused'), nextval('served') < 1000000"
+	if got, want := next.Text(state), "NULL|NULL|f|1|t"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestADeadlockOfAdvisoryLocksAndRowLocksCostsOneStatement(t *testing.T) {
 	t.Parallel()
 	c := startWithoutElections(t, 0)

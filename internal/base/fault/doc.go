@@ -19,6 +19,8 @@
 //   - cut-to/ID, cut-from/ID: Its traffic to or from that node is silently lost, through a third node too.
 //   - cut-link/ID: The connections that it opens straight to that node carry nothing. A third node can still forward.
 //   - hold/POINT: Set from the start: that point holds whoever reaches it, until the test releases it.
+//   - advisory.keep-sessions: It does not cancel the statements that have lost their advisory locks, as if their writes were
+//     on their way already.
 //   - cut-etcd: It cannot reach etcd.
 //   - etcd.small-quota: The quota of the control data is 4 MB.
 //   - net.delay: All that it sends to other nodes is up to 50 ms late.
@@ -182,6 +184,7 @@
 //   - table.searched: It has looked for a parent's children.
 //   - table.awaiting-rebuild: It needs the judgement of an invalid unique index, and is about to wait.
 //   - table.commit: It has checked its lease, and not yet sent the commit.
+//   - change.recording, sequence.setting: A job is about to be recorded, and a setval to be sent. Each has its fence.
 //   - tablelock.firm: A table lock's record is firm, and the nodes have yet to be asked.
 //   - txn.advance-snapshot, txn.stale-snapshot: A query's first read is to advance its snapshot, or the query must run again.
 //   - clock.round: A round of the time quorum has begun, and has asked nobody yet.

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
@@ -57,11 +58,12 @@ type Jobs struct {
 	Config
 	Router routing.Router
 
-	restricted  bool          // see Restricted
-	lockTimeout time.Duration // see WithLockTimeout
-	detached    bool          // see Detached
-	id          JobID         // see Numbered
-	holders     *sync.Map     // the set of this node's Stages and commits, by holder
+	restricted  bool                 // see Restricted
+	lockTimeout time.Duration        // see WithLockTimeout
+	detached    bool                 // see Detached
+	id          JobID                // see Numbered
+	locks       func() control.Fence // see Fenced
+	holders     *sync.Map            // the set of this node's Stages and commits, by holder
 	runBatches  *atomic.Pointer[batchRunner]
 }
 
@@ -80,6 +82,13 @@ func (js *Jobs) WithLockTimeout(timeout time.Duration) *Jobs {
 	limited := *js
 	limited.lockTimeout = timeout
 	return &limited
+}
+
+// Fenced returns Jobs for a client that may have locks. A job is recorded only while the fence of those stands.
+func (js *Jobs) Fenced(locks func() control.Fence) *Jobs {
+	fenced := *js
+	fenced.locks = locks
+	return &fenced
 }
 
 // Detached returns Jobs for a client that does not wait for them. So it has no wait for lock_timeout
@@ -172,27 +181,33 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 		recorded = kv.Version
 	}
 	// Other jobs may be recorded first, and fill the queue.
-	stored, err := js.store(ctx, j, clientv3.Compare(clientv3.Version(recordedKey), "<", recorded+free))
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.Version(recordedKey), "<", recorded+free)}
+	var fence control.Fence
+	if js.locks != nil {
+		fence = js.locks()
+	}
+	fault.Reach("change.recording")
+	stored, err := js.store(ctx, j, append(conditions, fence.Conditions()...))
 	switch {
 	case err != nil:
 		return 0, err
 	case !stored:
-		return 0, errQueueFull(limit)
+		return 0, cmp.Or(fence.Check(ctx, js.Plane), errQueueFull(limit))
 	}
 	return j.ID, nil
 }
 
-// store writes a new job's record if belowLimit holds, and reports whether the record exists. Once
-// belowLimit is false it must stay false. Otherwise a request that etcd applies late could record
+// store writes a new job's record if some conditions hold, and reports whether the record exists. Once
+// one is false it must stay false. Otherwise a request that etcd applies late could record
 // a job that was reported as refused.
-func (js *Jobs) store(ctx context.Context, j job, belowLimit clientv3.Cmp) (stored bool, err error) {
+func (js *Jobs) store(ctx context.Context, j job, conditions []clientv3.Cmp) (stored bool, err error) {
 	// From here on the job may exist, so a client that cancels needs its id.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), outageTimeout)
 	defer cancel()
 	active, ended := j.ID.key(activePrefix), j.ID.key(endedPrefix)
-	neverEnded := clientv3.Compare(clientv3.ModRevision(ended), "=", 0)
+	conditions = append(conditions, j.unchanged(), clientv3.Compare(clientv3.ModRevision(ended), "=", 0))
 	for {
-		reply, err := js.Plane.Txn(ctx).If(j.unchanged(), neverEnded, belowLimit).
+		reply, err := js.Plane.Txn(ctx).If(conditions...).
 			Then(j.put(), clientv3.OpPut(recordedKey, "")).
 			Else(clientv3.OpGet(active, clientv3.WithCountOnly()), clientv3.OpGet(ended, clientv3.WithCountOnly())).Commit()
 		switch {

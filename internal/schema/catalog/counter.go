@@ -17,6 +17,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport"
@@ -76,6 +78,7 @@ func decodeCounter(sequence *Sequence, kvs []*mvccpb.KeyValue) (c counter, revis
 // Sequences hands out values on one node.
 type Sequences struct {
 	etcd      clientv3.KV
+	version   func() wire.Version
 	transport *transport.Transport
 	clock     *clock.Clock
 	holder    uint64        // names this process in a counter
@@ -132,7 +135,7 @@ func (b *block) takeBack(g grant) {
 
 // NewSequences returns a node's source of sequence values.
 func NewSequences(plane *control.Plane, t *transport.Transport, c *clock.Clock) *Sequences {
-	s := &Sequences{etcd: plane, transport: t, clock: c, holder: max(rand.Uint64(), manyHolders+1)}
+	s := &Sequences{etcd: plane, version: plane.Version, transport: t, clock: c, holder: max(rand.Uint64(), manyHolders+1)}
 	s.lease.etcd, s.lease.key = plane, leaseKey(t.Self())
 	counterMethod.Handle(t, s.serve)
 	return s
@@ -236,7 +239,7 @@ func (s *Sequences) refill(ctx context.Context, sequence *Sequence, b *block, wa
 	}
 	wanted = min(max(wanted, minBlock), maxBlock)
 	var first, size int64
-	c, err := s.update(ctx, sequence, b, sequence.Cycle && b.mayRecordCycle(), func(c *counter) (err error) {
+	c, err := s.update(ctx, sequence, b, sequence.Cycle && b.mayRecordCycle(), nil, func(c *counter) (err error) {
 		first = c.Last
 		if c.Called {
 			first, err = sequence.after(c.Last)
@@ -267,7 +270,7 @@ func (s *Sequences) read(ctx context.Context, sequence *Sequence) (c counter, re
 
 // update changes a counter atomically, and returns its new value. It may call change several times.
 // If records is set, the same transaction stores the counter's former position, less what is left of the node's block.
-func (s *Sequences) update(ctx context.Context, sequence *Sequence, b *block, records bool, change func(*counter) error) (c counter, err error) {
+func (s *Sequences) update(ctx context.Context, sequence *Sequence, b *block, records bool, fence control.Fence, change func(*counter) error) (c counter, err error) {
 	var at base.Timestamp
 	if records {
 		if at, err = s.passedTime(ctx); err != nil {
@@ -287,9 +290,13 @@ func (s *Sequences) update(ctx context.Context, sequence *Sequence, b *block, re
 			writes = append(writes, putRecord(former.Key(), former))
 		}
 		var reply *clientv3.TxnResponse
-		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).If(unchanged(key, revision)).Then(writes...).Else(clientv3.OpGet(key)).Commit)
+		conditions := append(fence.Conditions(), unchanged(key, revision))
+		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).If(conditions...).Then(writes...).Else(clientv3.OpGet(key)).Commit)
 		if err != nil || reply.Succeeded {
 			break
+		}
+		if err := fence.Check(ctx, s.etcd); err != nil {
+			return c, err
 		}
 		c, revision, err = decodeCounter(sequence, reply.Responses[0].GetResponseRange().Kvs)
 	}
@@ -306,10 +313,14 @@ type Setval struct {
 var errOthersHold = errors.New("catalog: other nodes may hold blocks of the sequence")
 
 // Set is setval. If several nodes may hold blocks it leaves the counter alone, and calls publish, which must have a version with
-// Edit.Setval published and wait until every node has that.
-func (s *Sequences) Set(ctx context.Context, sequence *Sequence, value int64, called bool, publish func(Setval) error) (err error) {
+// Edit.Setval published and wait until every node has that. The counter is written only while the fence stands.
+func (s *Sequences) Set(ctx context.Context, sequence *Sequence, value int64, called bool, fence control.Fence, publish func(Setval) error) (err error) {
 	r := requestFor(setLast, sequence)
 	r.Values.First, r.Called, r.Epoch = value, called, rand.Uint64()
+	if s.version() >= wire.V8 {
+		r.Fence = fence
+	}
+	fault.Reach("sequence.setting")
 	reply, err := s.askHolder(ctx, sequence, r)
 	if err == nil && !reply.OthersHold && reply.Values.Count > 0 {
 		return publish(Setval{}) // the counter is set, so this only ends what statements have drawn ahead
@@ -351,7 +362,7 @@ func (s *Sequences) answer(ctx context.Context, r *counterRequest, b *block) (re
 		reply.Values.First, reply.Called = s.lastUsed(c, b), c.Called
 	case releaseBlock:
 		defer b.empty()
-		c, err = s.update(ctx, sequence, b, false, func(c *counter) error {
+		c, err = s.update(ctx, sequence, b, false, nil, func(c *counter) error {
 			c.Last = s.lastUsed(*c, b)
 			return nil
 		})
@@ -359,7 +370,7 @@ func (s *Sequences) answer(ctx context.Context, r *counterRequest, b *block) (re
 	case setLast:
 		defer b.empty()
 		reply.Values.Count = b.lent
-		_, err = s.update(ctx, sequence, b, true, func(c *counter) error {
+		_, err = s.update(ctx, sequence, b, true, r.Fence, func(c *counter) error {
 			switch {
 			case c.Epoch == r.Epoch: // the write has been made, and only its reply was lost
 			case cmp.Or(c.Holder, s.holder) != s.holder:

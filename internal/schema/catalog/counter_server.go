@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport"
 )
 
@@ -63,6 +64,7 @@ type counterRequest struct {
 	Values grant // for drawValues and repayValues, only its Count; for returnValues, all of it; for setLast, its First
 	Called bool  // for setLast
 	Epoch  uint64
+	Fence  control.Fence // for setLast; since wire.V8
 }
 
 func requestFor(op counterOp, s *Sequence) *counterRequest {
@@ -86,6 +88,9 @@ func (r *counterRequest) Wire(c *wire.Codec) {
 	c.Flags(&r.Cycle, &r.Called)
 	r.Values.visit(c)
 	wire.Uint(c, &r.Epoch)
+	if c.Since(wire.V8, len(r.Fence) > 0) {
+		wire.Slice(c, (*[]string)(&r.Fence), (*wire.Codec).String)
+	}
 }
 
 // Urgent implements transport.Urgent: the caller may hold locks.
@@ -157,7 +162,7 @@ func (s *Sequences) ask(ctx context.Context, r *counterRequest) (*counterReply, 
 			continue
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
-		case pgerr.Is(err, pgerr.SequenceLimitExceeded):
+		case pgerr.Is(err, pgerr.SequenceLimitExceeded), pgerr.Is(err, control.ErrFenced.Code):
 			return nil, err
 		case time.Since(began) > findTimeout:
 			return nil, pgerr.New(pgerr.CannotConnectNow, "no node can serve the sequence: %v", err)

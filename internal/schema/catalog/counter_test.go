@@ -23,7 +23,7 @@ func TestCounters(t *testing.T) {
 	set := func(from *Sequences, sequence *Sequence, value int64, wantOthers bool) {
 		t.Helper()
 		others := false
-		err := from.Set(t.Context(), sequence, value, true, func(v Setval) (err error) {
+		err := from.Set(t.Context(), sequence, value, true, nil, func(v Setval) (err error) {
 			others = true
 			_, err = plane.Do(t.Context(), v.write())
 			return err
@@ -53,7 +53,7 @@ func TestCounters(t *testing.T) {
 	draw(b, other, 2)
 
 	// A setval whose version is not published has no effect on any node.
-	if err := a.Set(t.Context(), old, 10, true, func(Setval) error { return context.Canceled }); err == nil {
+	if err := a.Set(t.Context(), old, 10, true, nil, func(Setval) error { return context.Canceled }); err == nil {
 		t.Error("setval succeeded without its version")
 	}
 	draw(b, old, 1010)

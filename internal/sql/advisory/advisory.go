@@ -18,7 +18,8 @@
 //     key only when the lease has ended by every clock, and it is never written again.
 //  2. A node ends the sessions that hold locks under a lease before that lease ends by any clock.
 //     A node that is paused cannot, so their commits carry the lease's end as a deadline, which the
-//     shards enforce. Nothing that such a session writes commits after another has its lock.
+//     shards enforce, and their jobs and setvals require the lease's key.
+//     Nothing that such a session writes commits after another has its lock.
 //  3. A write of a record whose outcome is unknown cannot take effect later. Each write requires
 //     that the lease's key is unchanged, and the node renews the lease before it goes on.
 package advisory

@@ -11,9 +11,11 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/stage"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/sql/activity"
 )
 
@@ -139,7 +141,11 @@ func (s *Session) count(h *hold, request Request) {
 		h.transaction[request.Mode], s.inTransaction = true, append(s.inTransaction, request)
 	}
 	if end := s.end; s.unwatch == nil {
-		s.unwatch = context.AfterFunc(s.lease.alive, func() { end(errLost) })
+		s.unwatch = context.AfterFunc(s.lease.alive, func() {
+			if !fault.On("advisory.keep-sessions") {
+				end(errLost)
+			}
+		})
 	}
 }
 
@@ -211,6 +217,22 @@ func (s *Session) Check() error {
 	}
 	s.end(errLost)
 	return errLost
+}
+
+// Fence returns what the session's writes to etcd must require, as its commits do their Deadline. The lease's key
+// falls when the node has failed. The records' keys fall at an unlock, which may follow a write of unknown outcome.
+func (s *Session) Fence() control.Fence {
+	if s.lease == nil {
+		return nil
+	}
+	var records []string
+	for _, h := range s.holds {
+		if h.mode() != 0 && !h.asked.job {
+			records = append(records, h.key)
+		}
+	}
+	slices.Sort(records)
+	return append(records[:min(len(records), control.MaxFenceKeys-1)], leaseKey(s.lease.id))
 }
 
 // Deadline returns a time before which the session certainly keeps its locks, or 0 if it has none.

@@ -111,7 +111,7 @@ func (c Cluster) jobFunctions() []*expr.Func {
 				func(ctx context.Context) base.IndexID { return c.Jobs.LockedIndex(ctx, id) })
 		}, datum.Int8),
 		volatileFunction("ledgerline.split_shards", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			id, err := c.Jobs.SplitShards(env.Context, int(args.At(0).Int()))
+			id, err := c.Jobs.Fenced(sessionOf(env).AdvisoryLocks().Fence).SplitShards(env.Context, int(args.At(0).Int()))
 			return integer(id), err
 		}, datum.Int4),
 		volatileFunction("ledgerline.run_in_batches", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {

@@ -133,12 +133,15 @@ func (c Cluster) setval(env *expr.Env, sequences *catalog.Sequences, found catal
 	case value < least || value > greatest:
 		return pgerr.New(pgerr.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (%d..%d)", value, found.Name, least, greatest)
 	}
-	jobs := c.Jobs
+	locks := sessionOf(env).AdvisoryLocks()
+	jobs := c.Jobs.Fenced(locks.Fence)
 	if !isSuperuser(env) {
 		jobs = jobs.Restricted()
 	}
 	sequences.GiveBack(&sessionOf(env).Drawn().Ahead)
-	err = sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return jobs.Setval(env.Context, found.Name, v) })
+	err = sequences.Set(env.Context, found.Sequence, value, called, locks.Fence(), func(v catalog.Setval) error {
+		return jobs.Setval(env.Context, found.Name, v)
+	})
 	for _, id := range []catalog.SequenceID{asked, found.ID} {
 		switch drawn := sessionOf(env).Drawn(); {
 		case err != nil || !called:
