@@ -2,14 +2,18 @@ package advisory
 
 import (
 	"context"
-	"math"
-	"slices"
+	"errors"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 )
+
+// This file has the calls to etcd by which a session gets a lock. Their number does not grow with the crowd that asks
+// for the lock beside it. An exclusive try is the exception: it calls again for each namesake of another database
+// that was written meanwhile. Each further call waits for its turn, and that wait can be cancelled.
 
 const (
 	// pollInterval is how often a node looks whether the leases of its waiters' blockers have ended.
@@ -27,136 +31,240 @@ var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due 
 // shortQueue is the most records that a request reads with its own write. It leaves a longer queue to the node's mirror.
 const shortQueue = 16
 
-// write gives a record a claim or, if that is empty, deletes it.
-func (l *lease) write(r record) error {
+// weaken gives a record a weaker claim or, if that is empty, deletes it.
+func (l *lease) weaken(r record) error {
 	op := clientv3.OpPut(r.key, string(r.claim))
 	if r.claim == "" {
 		op = clientv3.OpDelete(r.key)
 	}
-	_, err := l.run(nil, []clientv3.Op{op}, nil)
+	_, err := l.run(l.alive, l.releases, nil, []clientv3.Op{op}, nil)
 	return err
 }
 
-// enqueue writes a record, and returns the revision of that. It also returns the lock's queue as of then, if that is short.
-func (l *lease) enqueue(r record) (written int64, q queue, err error) {
-	some := clientv3.OpGet(r.lock.prefix(), clientv3.WithPrefix(), clientv3.WithLimit(shortQueue))
-	reply, err := l.run(nil, []clientv3.Op{clientv3.OpPut(r.key, string(r.claim)), some}, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	if found := reply.Responses[1].GetResponseRange(); !found.More {
-		q, err = parse(found.Kvs)
-	}
-	return reply.Header.Revision, q, err
+// An attempt is one request of a session. It keeps the claim of the session's record as etcd has it, also after an error.
+type attempt struct {
+	*lease
+	own     *record
+	written int64 // the revision of its last write
 }
 
-func readQueue(lock Key) clientv3.Op { return clientv3.OpGet(lock.prefix(), clientv3.WithPrefix()) }
+func readQueue(lock Key, options ...clientv3.OpOption) clientv3.Op {
+	return clientv3.OpGet(lock.prefix(), append(options, clientv3.WithPrefix())...)
+}
 
-// try writes a record only if that grants it at once. A record that was written and taken back
+func unchanged(r *record) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(r.key), "=", r.changed)
+}
+
+// write gives the record a claim, if some conditions hold. Either way it returns the lock's queue as of then, unless that
+// is longer than a limit. A limit of 0 is none.
+func (a *attempt) write(ctx context.Context, c claim, limit int64, conditions ...clientv3.Cmp) (q queue, err error) {
+	read := readQueue(a.own.lock, clientv3.WithLimit(limit))
+	reply, err := a.run(ctx, a.requests, conditions, []clientv3.Op{clientv3.OpPut(a.own.key, string(c)), read}, []clientv3.Op{read})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Succeeded {
+		a.own.claim, a.written = c, reply.Header.Revision
+	}
+	if found := reply.Responses[len(reply.Responses)-1].GetResponseRange(); !found.More {
+		q, err = parse(found.Kvs)
+	}
+	if position := q.find(a.own.key); position >= 0 { // a write whose reply was lost may have made the conditions false
+		a.own.claim, a.written = q[position].claim, q[position].changed
+	}
+	return q, err
+}
+
+// tryExclusive writes the record only if that grants it at once. An exclusive claim that was written and taken back
 // could make another session's try fail although nobody has the lock.
-func (l *lease) try(ctx context.Context, r record) (granted bool, err error) {
+func (a *attempt) tryExclusive(ctx context.Context, upgrades bool) (granted bool, err error) {
 	var seen int64 // the last change to the queue; the first guess is that it is empty
 	var kept []clientv3.Cmp
-	for {
-		unchanged := clientv3.Compare(clientv3.ModRevision(r.lock.prefix()), "<", seen+1).WithPrefix()
-		reply, err := l.run(append(kept, unchanged), []clientv3.Op{clientv3.OpPut(r.key, string(r.claim))}, []clientv3.Op{readQueue(r.lock)})
-		if err != nil || reply.Succeeded {
+	for wanted := exclusiveClaim; ; {
+		nothingNew := clientv3.Compare(clientv3.ModRevision(a.own.lock.prefix()), "<", seen+1).WithPrefix()
+		q, err := a.write(ctx, wanted, 0, append(kept, nothingNew)...)
+		if err != nil || a.own.claim == wanted {
 			return err == nil, err
-		}
-		var q queue
-		if q, err = parse(reply.Responses[0].GetResponseRange().Kvs); err != nil {
-			return false, err
 		}
 		for _, other := range q {
 			seen = max(seen, other.changed)
 		}
-		position := q.find(r.key)
-		if position < 0 {
-			position, q = len(q), append(q, r)
-		} else if q[position].claim == r.claim {
-			return true, nil // by a write whose reply was lost
-		}
-		q[position].claim, q[position].changed = r.claim, math.MaxInt64
-		blockers, shields := q.judge(position)
-		// No revision shows a deletion. The only one that can add blockers is that of an
-		// exclusive request, which keeps those behind it from being granted before an upgrade.
 		kept = nil
-		for _, shield := range shields {
-			kept = append(kept, clientv3.Compare(clientv3.Version(shield.key), ">", 0))
-		}
-		if len(blockers) > 0 {
-			if cleared, err := l.clear(ctx, blockers); !cleared {
-				return false, err
+		if upgrades {
+			var passed *record
+			if wanted, passed = q.upgradeOf(*a.own); passed != nil { // no revision shows a deletion
+				kept = append(kept, unchanged(passed))
 			}
+		}
+		asking := *a.own
+		asking.created, asking.changed = seen+1, seen+1
+		q = append(q, asking.claiming(wanted))
+		if cleared, err := a.clear(ctx, q, len(q)-1); !cleared {
+			return false, err
 		}
 	}
 }
 
-// clear deletes blockers whose leases have ended, as far as the first that is valid. It reports
-// whether it has deleted all.
-func (l *lease) clear(ctx context.Context, blockers []record) (bool, error) {
-	for _, blocker := range slices.Backward(blockers) {
-		if blocker.lease == l.id {
-			return false, nil
+// tryShared joins the queue, since sharers must not make each other's tries fail. It leaves again only while its blocker is
+// still there. So the record never keeps anyone out whom that blocker would not.
+func (a *attempt) tryShared(ctx context.Context) (granted bool, err error) {
+	wanted := sharedClaim
+	if a.version() >= wire.V8 {
+		wanted = tryClaim
+	}
+	q, err := a.write(ctx, wanted, shortQueue)
+	for err == nil {
+		var blocker *record
+		if blocker, err = a.blockerNow(ctx, q); err != nil || blocker == nil {
+			return err == nil, err
 		}
-		if revoked, err := l.isRevoked(ctx, blocker.lease); !revoked {
+		if _, err := a.clearOne(ctx, blocker); err != nil {
 			return false, err
 		}
-		if _, err := l.kv.Delete(ctx, blocker.key); err != nil {
+		var reply *clientv3.TxnResponse
+		leave, read := []clientv3.Op{clientv3.OpDelete(a.own.key)}, []clientv3.Op{readQueue(a.own.lock)}
+		if reply, err = a.run(a.alive, a.releases, []clientv3.Cmp{unchanged(blocker)}, leave, read); err != nil {
+			break
+		}
+		if q = nil; !reply.Succeeded {
+			q, err = parse(reply.Responses[0].GetResponseRange().Kvs)
+		}
+		if err == nil && q.find(a.own.key) < 0 {
+			a.own.claim = ""
+			return false, nil
+		}
+	}
+	return false, err
+}
+
+// blockerNow returns the record's first blocker, or nil. Without the queue it asks the node's mirror.
+func (a *attempt) blockerNow(ctx context.Context, q queue) (*record, error) {
+	if position := q.find(a.own.key); position >= 0 {
+		return q.firstBlocker(position), nil
+	}
+	outcome, done := a.await(*a.own, waiter{written: a.written, tries: true})
+	defer done()
+	select {
+	case err := <-outcome:
+		if blocked, ok := errors.AsType[blockedError](err); ok {
+			return &blocked.by, nil
+		} else if err != nil {
+			a.lose()
+		}
+		return nil, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// clear deletes a record's blockers whose leases have ended, as far as the first that is valid. It reports
+// whether it has deleted all.
+func (l *lease) clear(ctx context.Context, q queue, position int) (bool, error) {
+	for blocker := range q.blockers(position) {
+		if cleared, err := l.clearOne(ctx, blocker); !cleared {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
+func (l *lease) clearOne(ctx context.Context, blocker *record) (cleared bool, err error) {
+	if blocker.lease == l.id {
+		return false, nil
+	}
+	if err := l.requests.take(ctx); err != nil {
+		return false, err
+	}
+	defer l.requests.end()
+	if revoked, err := l.isRevoked(ctx, blocker.lease); !revoked {
+		return false, err
+	}
+	_, err = l.kv.Delete(ctx, blocker.key)
+	return err == nil, err
+}
+
+// enqueue writes a request that may wait. It returns the queue, if that is short or the request is an upgrade.
+func (a *attempt) enqueue(ctx context.Context, mode Mode, upgrades bool) (q queue, err error) {
+	switch {
+	case mode == Shared:
+		return a.write(ctx, sharedClaim, shortQueue)
+	case !upgrades:
+		return a.write(ctx, exclusiveClaim, shortQueue)
+	}
+	for q, err = a.write(ctx, lastUpgradeClaim, 0); err == nil; {
+		ahead, passed := q.upgradeOf(*a.own)
+		if position := q.find(a.own.key); passed == nil || position < 0 || passed.place > q[position].place {
+			break
+		}
+		q, err = a.write(ctx, ahead, 0, unchanged(passed))
+	}
+	return q, err
+}
+
+// passWaiters grants a shared request ahead of its place, unless someone has the exclusive lock by now.
+func (a *attempt) passWaiters(ctx context.Context) (granted bool, err error) {
+	reply, err := a.kv.Txn(ctx).Then(readQueue(a.own.lock)).Commit()
+	if err != nil {
+		return false, nil // the next look tries again
+	}
+	q, err := parse(reply.Responses[0].GetResponseRange().Kvs)
+	if sharer := q.sharerFor(*a.own); sharer != nil {
+		_, err = a.write(ctx, heldClaim, 0, unchanged(sharer))
+	}
+	return err == nil && a.own.claim == heldClaim, err
+}
+
 // A stake is what a session that waits has, for which others may be waiting in turn.
 type stake struct{ locks, rows bool }
 
-// wait writes a record, and waits until it is granted. After an error the record is still there.
-func (l *lease) wait(ctx context.Context, r record, timeout time.Duration, has stake) error {
-	written, q, err := l.enqueue(r)
+// wait returns once the request is granted.
+func (a *attempt) wait(ctx context.Context, request Request, upgrades bool, has stake) error {
+	q, err := a.enqueue(ctx, request.Mode, upgrades)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(l.alive, func() { cancel(errLost) })()
-	if timeout > 0 {
-		defer time.AfterFunc(timeout, func() { cancel(errLockTimeout) }).Stop()
+	if request.Timeout > 0 {
+		defer time.AfterFunc(request.Timeout, func() { cancel(errLockTimeout) }).Stop()
 	}
-	if position := q.find(r.key); position >= 0 {
-		blockers := q.blockers(position)
-		if len(blockers) == 0 {
+	if position := q.find(a.own.key); position >= 0 {
+		if q.isGranted(position) {
 			return nil
 		}
-		_, _ = l.clear(ctx, blockers) // or the node's inspector does
+		_, _ = a.clear(ctx, q, position) // or the node's inspector does
 	}
-	outcome, done := l.await(r, written)
+	outcome, done := a.await(*a.own, waiter{written: a.written})
 	defer done()
 
-	// Only a wait that begins can close a cycle of advisory locks, so one check is enough for those.
-	var checkLocks, checkRows <-chan time.Time
+	// Only a wait that begins can close a cycle of advisory locks, so one check is enough for those. But if
+	// a shared request can break the cycle by passing, the others leave that to it, and so it keeps looking.
+	var checkLocks, checkRows, checkOrder <-chan time.Time
 	if has.locks {
 		checkLocks = time.After(deadlockTimeout)
 	}
 	if has.rows {
 		checkRows = time.After(pollInterval)
 	}
-	rows := rowDeadlockFinder{service: l.Service, pid: r.pid, last: survey{ended: time.Now()}}
+	if request.Mode == Shared && has != (stake{}) {
+		checkOrder = time.After(deadlockTimeout)
+	}
+	rows := rowDeadlockFinder{service: a.Service, pid: a.own.pid, last: survey{ended: time.Now()}}
 	for {
 		select {
 		case err := <-outcome:
 			if err != nil {
-				l.lose()
+				a.lose()
 			}
 			return err
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-checkLocks:
-			waits, err := l.recentWaits(ctx)
+			waits, err := a.recentWaits(ctx)
 			if err != nil {
 				checkLocks = time.After(pollInterval)
-			} else if closesCycle(waits, r.pid) {
+			} else if closesCycle(waits, a.own.pid) {
 				return ErrDeadlock
 			}
 		case <-checkRows:
@@ -164,6 +272,13 @@ func (l *lease) wait(ctx context.Context, r record, timeout time.Duration, has s
 				return ErrDeadlock
 			}
 			checkRows = time.After(pollInterval)
+		case <-checkOrder:
+			if a.survey(ctx, time.Now().Add(-pollInterval)).mustPass(a.own.pid) {
+				if granted, err := a.passWaiters(ctx); granted || err != nil {
+					return err
+				}
+			}
+			checkOrder = time.After(deadlockTimeout)
 		}
 	}
 }

@@ -73,9 +73,29 @@ func (m Mode) String() string {
 	return "ExclusiveLock"
 }
 
+// maxCalls bounds the calls to etcd that each of a node's two lines has under way. They do not wait with the other
+// calls of its clients (etcdclient.ForClient), whose DDL and table locks a crowd would starve.
+const maxCalls = 16
+
+// turns is a line of calls to etcd, which are let through in the order of their arrival.
+type turns chan struct{}
+
+func (t turns) take(ctx context.Context) error {
+	if ctx.Err() == nil {
+		select {
+		case t <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (t turns) end() { <-t }
+
 // A Service is one node's access to the advisory locks.
 type Service struct {
-	// RowWaits lists the cluster's waits for row locks. It must be set before a session has MayHoldRows.
+	// RowWaits lists the cluster's waits for row locks.
 	RowWaits func(context.Context) []Wait
 
 	plane   *control.Plane
@@ -84,6 +104,9 @@ type Service struct {
 	watch   func(ctx context.Context, prefix string, apply func(control.Update)) // likewise
 	clock   *clock.Clock
 	slots   *quota.Quota // counts this node's records
+
+	// Releases have a line of their own, since a statement cannot give up waiting for one.
+	requests, releases turns
 
 	open    context.Context // ends with Close
 	stop    context.CancelFunc
@@ -101,6 +124,8 @@ type Service struct {
 // New returns a Service, which must be closed after all its sessions.
 func New(plane *control.Plane, clock *clock.Clock) *Service {
 	s := &Service{plane: plane, kv: plane.KV, version: plane.Version, clock: clock, slots: quota.New(maxNodeLocks), joining: make(chan struct{}, 1)}
+	s.requests, s.releases = make(turns, maxCalls), make(turns, maxCalls)
+	s.RowWaits = func(context.Context) []Wait { return nil }
 	s.watch, s.mirrors.byPrefix = plane.Watch, map[string]*mirror{}
 	s.open, s.stop = context.WithCancel(context.Background())
 	return s

@@ -3,6 +3,7 @@ package advisory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -113,9 +114,15 @@ func (c *cluster) expectNoRecords() {
 
 // The sessions are of two databases, and their nodes disagree at random whether the cluster has been upgraded.
 func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
+	for _, oldest := range []wire.Version{wire.V6, wire.V7} {
+		t.Run(fmt.Sprint(oldest), func(t *testing.T) { makeRandomRequests(t, oldest) })
+	}
+}
+
+func makeRandomRequests(t *testing.T, oldest wire.Version) {
 	c := newCluster(t, time.Hour)
 	for _, node := range c.nodes {
-		node.version = func() wire.Version { return wire.V6 + wire.Version(min(rand.N(4), 1)) }
+		node.version = func() wire.Version { return oldest + wire.Version(min(rand.N(4), 1)) }
 	}
 	keyOf := func(s *Session) Key { return Key{Database: 1 + catalog.TableID((s.pid-1)/5)} }
 	var mu sync.Mutex
@@ -173,16 +180,54 @@ func TestATryToUpgradeNoticesAWaiterThatLeaves(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeWaitsForASharerBehindAnotherDatabasesRequest(t *testing.T) {
-	q := queue{
-		{claim: upgradeClaim, created: 1, changed: 9},
-		{claim: exclusiveClaim, created: 2, lock: Key{Database: 1}},
-		{claim: sharedClaim, created: 3, lock: Key{Database: 1}},
-		{claim: sharedClaim, created: 4, lock: Key{Database: 2}},
+func TestAnUpgradeWaitsForALaterSharerWithoutADeadlock(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	first, _ := c.session(0)
+	second, _ := c.session(1)
+	c.lock(first, 1, Shared)
+	c.lock(second, 1, Shared)
+	upgraded := c.wait(t.Context(), first, 1, Exclusive)
+	waits, err := c.nodes[0].recentWaits(t.Context())
+	if _, waiting := waits[second.pid]; err != nil || waiting || closesCycle(waits, first.pid) {
+		t.Errorf("the waits are %v, and %v", waits, err)
 	}
-	if got := q.blockers(0); len(got) != 1 || got[0] != q[3] {
-		t.Errorf("the upgrade waits for %v", got)
+	second.UnlockAll()
+	if err := <-upgraded; err != nil {
+		t.Fatal(err)
 	}
+}
+
+// Each of the three waits in turn is the one that closes the cycle.
+func TestASharedRequestPassesAWaiterToBreakACycle(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	var cycles sync.WaitGroup
+	for i, order := range []string{"wsp", "wps", "swp"} {
+		shared, other := int64(2*i), int64(2*i+1)
+		sharer, _ := c.session(0)
+		writer, _ := c.session(1)
+		passer, _ := c.session(1)
+		c.lock(sharer, shared, Shared)
+		c.lock(passer, other, Exclusive)
+		c.lock(writer, int64(100+i), Exclusive) // so that it looks for a deadlock too
+		for _, who := range order {
+			s, key, mode := writer, shared, Exclusive
+			switch who {
+			case 's':
+				s, key = sharer, other
+			case 'p':
+				s, mode = passer, Shared
+			}
+			granted := c.wait(t.Context(), s, key, mode)
+			cycles.Go(func() {
+				if err := <-granted; err != nil {
+					t.Errorf("in the order %s, %c got %v", order, who, err)
+				}
+				s.UnlockAll()
+			})
+		}
+	}
+	cycles.Wait()
+	c.expectNoRecords()
 }
 
 func TestQueue(t *testing.T) {

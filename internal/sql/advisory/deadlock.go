@@ -12,7 +12,11 @@ import (
 	"ledgerline/internal/sql/activity"
 )
 
-// This file finds the deadlocks that have both advisory locks and row locks. Going on from a wait for a row,
+// This file finds deadlocks. As in PostgreSQL, a cycle that only the order of a queue makes costs nobody an error:
+// its shared request passes the waiters ahead of it. An exclusive request would gain nothing by that, since it
+// conflicts with all whom they wait for.
+//
+// Some deadlocks have both advisory locks and row locks. Going on from a wait for a row,
 // such a cycle comes to a session that holds a row and waits for an advisory lock. So it is those that look,
 // and again and again, since it may be a wait for a row that closes the cycle.
 //
@@ -75,6 +79,36 @@ func (s *Session) WaitForJob(ctx context.Context, wait func(context.Context) err
 	return <-outcome
 }
 
+// recentWaits returns the entry of each session that waits and cannot pass. A node's waiters share one reading of them.
+func (s *Service) recentWaits(ctx context.Context) (map[activity.PID]Entry, error) {
+	return s.waits.Since(ctx, time.Now().Add(-deadlockTimeout/4), func(ctx context.Context) (map[activity.PID]Entry, error) {
+		entries, err := s.list(ctx, true)
+		waits := map[activity.PID]Entry{}
+		for _, entry := range entries {
+			// An older node's upgrade makes a holder seem to wait, but a real wait is the later one.
+			if len(entry.Blockers) > 0 && !entry.mayPass && entry.since > waits[entry.PID].since {
+				waits[entry.PID] = entry
+			}
+		}
+		return waits, err
+	})
+}
+
+// closesCycle reports whether a session's wait is the latest in a cycle of waits. Of the sessions in
+// a deadlock only that one gives up.
+func closesCycle(waits map[activity.PID]Entry, pid activity.PID) bool {
+	own, seen := waits[pid], map[activity.PID]bool{}
+	for next := slices.Clone(own.Blockers); len(next) > 0; next = next[1:] {
+		if next[0] == pid {
+			return true
+		}
+		if wait := waits[next[0]]; !seen[next[0]] && wait.since < own.since {
+			seen[next[0]], next = true, append(next, wait.Blockers...)
+		}
+	}
+	return false
+}
+
 // surveyTimeout is how long a shard without a leader holds up the search for a deadlock on the others.
 const surveyTimeout = time.Second
 
@@ -88,6 +122,7 @@ type Wait struct {
 
 	since    int64 // the revision at which an advisory lock was asked for, or 0 for a row
 	jobSince int64 // if Waiter waits for the row through a job: the revision at which it said so
+	mayPass  bool  // see Entry
 }
 
 // ID tells apart the waits of the same two sessions.
@@ -120,7 +155,7 @@ func (s *Service) takeSurvey(ctx context.Context) (survey, error) {
 	for _, entry := range entries {
 		byKey[entry.Key] = append(byKey[entry.Key], entry)
 		for _, holder := range entry.Blockers {
-			waits[Wait{Waiter: entry.PID, Holder: holder, since: entry.since}] = true
+			waits[Wait{Waiter: entry.PID, Holder: holder, since: entry.since, mayPass: entry.mayPass}] = true
 		}
 	}
 	limited, cancel := context.WithTimeout(ctx, surveyTimeout)
@@ -142,6 +177,24 @@ func (s *Service) takeSurvey(ctx context.Context) (survey, error) {
 	return survey{time.Now(), waits, rowHolders}, context.Cause(ctx)
 }
 
+// mustPass reports whether a session may pass those whom it waits for, and they wait for it in turn.
+// It does no harm if that cycle never was.
+func (s survey) mustPass(pid activity.PID) bool {
+	holders := map[activity.PID][]activity.PID{}
+	for wait := range s.waits {
+		if wait.Waiter != pid || wait.mayPass {
+			holders[wait.Waiter] = append(holders[wait.Waiter], wait.Holder)
+		}
+	}
+	seen := map[activity.PID]bool{}
+	for next := holders[pid]; len(next) > 0 && !seen[pid]; next = next[1:] {
+		if !seen[next[0]] {
+			seen[next[0]], next = true, append(next, holders[next[0]]...)
+		}
+	}
+	return seen[pid]
+}
+
 // A rowDeadlockFinder serves one wait of a session that may hold row locks.
 type rowDeadlockFinder struct {
 	service *Service
@@ -161,7 +214,7 @@ func (f *rowDeadlockFinder) isDeadlocked(ctx context.Context) bool {
 	}
 	var lasting []Wait
 	for wait := range f.last.waits {
-		if previous.waits[wait] {
+		if previous.waits[wait] && !wait.mayPass {
 			lasting = append(lasting, wait)
 		}
 	}

@@ -162,17 +162,32 @@ func (l *lease) keep() {
 }
 
 // renew makes the lease last for the given time from now. It tries until ctx ends or the lease is
-// lost. Once it has succeeded, no earlier write under the lease can take effect any more.
+// lost.
 func (l *lease) renew(ctx context.Context, duration time.Duration) error {
 	l.renewing.Lock()
 	defer l.renewing.Unlock()
+	return l.extend(ctx, duration)
+}
+
+// outdate returns once no write that requires a revision of the lease's key can take effect. One renewal serves all
+// the writes that have failed together.
+func (l *lease) outdate(revision int64) {
+	l.renewing.Lock()
+	defer l.renewing.Unlock()
+	if l.revision.Load() == revision {
+		_ = l.extend(l.alive, l.period()) // it fails only if the lease has ended
+	}
+}
+
+// extend is renew for a caller that holds renewing.
+func (l *lease) extend(ctx context.Context, duration time.Duration) error {
 	for ctx.Err() == nil && l.alive.Err() == nil {
 		sent := rawtime.Now()
 		now, err := l.clock.Now()
 		var reply *clientv3.TxnResponse
 		if err == nil {
 			l.asked = max(l.asked, now.Earliest.Add(duration))
-			reply, err = l.txn(ctx, clientv3.OpPut(leaseKey(l.id), fmt.Sprint(int64(l.asked))))
+			reply, err = l.txn(ctx, l.revision.Load(), clientv3.OpPut(leaseKey(l.id), fmt.Sprint(int64(l.asked))))
 		}
 		if err != nil {
 			async.Sleep(ctx, retryDelay)
@@ -186,10 +201,10 @@ func (l *lease) renew(ctx context.Context, duration time.Duration) error {
 	return errLost
 }
 
-// txn runs op if the lease's key is as the node last saw it. If it is not, txn takes note of that.
-func (l *lease) txn(ctx context.Context, op clientv3.Op) (*clientv3.TxnResponse, error) {
+// txn runs op if the lease's key still has a revision. If it has not, txn takes note of that.
+func (l *lease) txn(ctx context.Context, revision int64, op clientv3.Op) (*clientv3.TxnResponse, error) {
 	key := leaseKey(l.id)
-	reply, err := l.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", l.revision.Load())).Then(op).Else(clientv3.OpGet(key)).Commit()
+	reply, err := l.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).Then(op).Else(clientv3.OpGet(key)).Commit()
 	if err != nil || reply.Succeeded {
 		return reply, err
 	}
@@ -201,14 +216,23 @@ func (l *lease) txn(ctx context.Context, op clientv3.Op) (*clientv3.TxnResponse,
 	return reply, nil
 }
 
-// run runs an etcd transaction that may be repeated, and returns its response. It cannot be
-// cancelled, since the caller must know what it has done. It fails only if the lease is lost.
-func (l *lease) run(conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
+// run runs an etcd transaction that may be repeated, and returns its response. ctx ends only the wait for a turn,
+// since the caller must know what it has done. From then on it fails only if the lease is lost.
+//
+// The transaction keeps its turn until it is through, and reads the lease's revision only once it has that.
+// So a renewal outdates no more than those under way, however many wait.
+func (l *lease) run(ctx context.Context, line turns, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
+	if err := line.take(ctx); err != nil && l.alive.Err() == nil {
+		return nil, err
+	} else if err == nil {
+		defer line.end()
+	}
 	for l.alive.Err() == nil {
-		reply, err := l.txn(etcdclient.ForClient(l.alive), clientv3.OpTxn(conditions, then, otherwise))
+		revision := l.revision.Load()
+		reply, err := l.txn(l.alive, revision, clientv3.OpTxn(conditions, then, otherwise))
 		if err != nil {
 			async.Sleep(l.alive, retryDelay)
-			_ = l.renew(l.alive, l.period()) // see invariant 3
+			l.outdate(revision) // see invariant 3
 		} else if reply.Succeeded {
 			inner := reply.Responses[0].GetResponseTxn()
 			inner.Header = reply.Header

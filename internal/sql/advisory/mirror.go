@@ -7,8 +7,12 @@ import (
 	"slices"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/etcdclient"
 )
 
 // Every lease in the cluster rests on etcd, and a thousand sessions may wait for one lock. So a waiter does not call etcd.
@@ -17,7 +21,7 @@ import (
 // granted at one revision stays so.
 //
 // No watch reports a lease that has ended, and a watch may stall. So one goroutine of the node looks at the oldest
-// blocker of each waiter in turn, which is nearly always the one holder. It has one call under way at a time.
+// blocker of each waiter in turn, which is nearly always the one holder. It reads those of all mirrors together, and each lease once.
 
 // A mirror is a node's copy of one lock's queue.
 type mirror struct {
@@ -34,8 +38,14 @@ type mirror struct {
 // A waiter is a record that its session waits for.
 type waiter struct {
 	written int64        // the revision of its last write
+	tries   bool         // it wants to know of a blocker too
 	outcome chan<- error // has room for one
 }
+
+// A blockedError is the outcome of a waiter that only tries.
+type blockedError struct{ by record }
+
+func (e blockedError) Error() string { return "advisory: blocked by " + e.by.key }
 
 // mirrors holds a node's mirrors. Its mutex comes before a mirror's.
 type mirrors struct {
@@ -45,7 +55,7 @@ type mirrors struct {
 }
 
 // await returns a channel that yields nil once a record is granted, or errLost if it is gone. The caller must call done.
-func (s *Service) await(r record, written int64) (_ <-chan error, done func()) {
+func (s *Service) await(r record, w waiter) (_ <-chan error, done func()) {
 	s.mirrors.mu.Lock()
 	defer s.mirrors.mu.Unlock()
 	m := s.mirrors.byPrefix[r.lock.prefix()]
@@ -61,8 +71,9 @@ func (s *Service) await(r record, written int64) (_ <-chan error, done func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	outcome := make(chan error, 1)
-	m.waiters[r.key], m.used = waiter{written, outcome}, true
-	if written <= m.revision {
+	w.outcome = outcome
+	m.waiters[r.key], m.used = w, true
+	if w.written <= m.revision {
 		m.wake()
 	}
 	return outcome, func() {
@@ -86,7 +97,7 @@ func (m *mirror) apply(update control.Update) {
 	for _, change := range update.Changes {
 		r, err := parseRecord(change.Key, change.Value, change.Created, change.Revision)
 		if err != nil { // it cannot be honoured, so it keeps all later ones out
-			r = record{key: change.Key, claim: exclusiveClaim, created: change.Created, changed: change.Revision}
+			r = record{key: change.Key, created: change.Created, changed: change.Revision}.claiming(exclusiveClaim)
 		}
 		position := -1
 		if !update.Reset && change.Version != 1 {
@@ -124,12 +135,16 @@ func (m *mirror) known() iter.Seq2[int, waiter] {
 func (m *mirror) wake() {
 	undecided := 0
 	for position, w := range m.known() {
-		if _, blocked := m.queue.firstBlocker(position); blocked {
-			undecided++
-		} else {
+		switch blocker := m.queue.firstBlocker(position); {
+		case blocker == nil:
 			w.outcome <- nil
-			delete(m.waiters, m.queue[position].key)
+		case w.tries:
+			w.outcome <- blockedError{*blocker}
+		default:
+			undecided++
+			continue
 		}
+		delete(m.waiters, m.queue[position].key)
 	}
 	if undecided == len(m.waiters) {
 		return
@@ -155,14 +170,12 @@ func (s *Service) inspectMirrors() {
 		if len(all) == 0 {
 			return
 		}
-		lags := map[*mirror]int64{}
+		lags := s.inspect(all)
 		for _, m := range all {
-			revision, behind := s.inspect(m)
-			if earlier, again := lagged[m]; behind && again && earlier == revision {
+			if revision := lags[m]; revision != 0 && lagged[m] == revision {
 				m.unwatch()
 				s.startWatch(m)
-			} else if behind {
-				lags[m] = revision
+				delete(lags, m)
 			}
 		}
 		lagged = lags
@@ -193,28 +206,81 @@ func (s *Service) keepUsedMirrors() (kept []*mirror) {
 	return kept
 }
 
-// inspect clears away the dead nodes that a mirror's waiters wait for. It reports whether the mirror
-// lacks a change that concerns them. A failure of etcd only prolongs their wait.
-func (s *Service) inspect(m *mirror) (revision int64, behind bool) {
+// A sighting is a blocker, as a mirror had it at some revision.
+type sighting struct {
+	record
+	in       *mirror
+	revision int64
+}
+
+// oldestBlockers returns the first blocker of each waiter, once. With behind, a waiter's own write has yet to arrive.
+func (m *mirror) oldestBlockers() (blockers []sighting, revision int64, behind bool) {
 	m.mu.Lock()
-	revision, q := m.revision, slices.Clone(m.queue)
-	oldest := map[string]record{}
+	defer m.mu.Unlock()
+	seen := map[*record]bool{nil: true}
 	for position := range m.known() {
-		blocker, _ := q.firstBlocker(position)
-		oldest[blocker.key] = blocker
-	}
-	for _, w := range m.waiters {
-		behind = behind || revision > 0 && w.written > revision
-	}
-	m.mu.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(oldest)) {
-		if reply, err := s.kv.Get(s.open, key); err != nil {
-			break
-		} else if len(reply.Kvs) == 0 || reply.Kvs[0].ModRevision != oldest[key].changed {
-			behind = true
-		} else if revoked, _ := s.isRevoked(s.open, oldest[key].lease); revoked {
-			s.sweep(s.open) // a dead node may have hundreds of records in the queue, and so may others
+		if blocker := m.queue.firstBlocker(position); !seen[blocker] {
+			seen[blocker], blockers = true, append(blockers, sighting{*blocker, m, m.revision})
 		}
 	}
-	return revision, behind
+	for _, w := range m.waiters {
+		behind = behind || m.revision > 0 && w.written > m.revision
+	}
+	return blockers, m.revision, behind
+}
+
+// inspect clears away the dead nodes that the mirrors' waiters wait for. It returns the revision of each mirror that
+// lacks a change which concerns them. A failure of etcd only prolongs their wait.
+func (s *Service) inspect(all []*mirror) (lags map[*mirror]int64) {
+	lags = map[*mirror]int64{}
+	var blockers []sighting
+	leases := map[uint64]bool{}
+	for _, m := range all {
+		some, revision, behind := m.oldestBlockers()
+		if behind {
+			lags[m] = revision
+		}
+		for _, blocker := range some {
+			blockers, leases[blocker.lease] = append(blockers, blocker), true
+		}
+	}
+	if s.anyRevoked(s.open, slices.Sorted(maps.Keys(leases))) {
+		s.sweep(s.open) // a dead node may have hundreds of records, and so may others
+	}
+	_ = readEach(s.open, s.kv, blockers, func(b sighting) string { return b.key }, func(b sighting, kv *mvccpb.KeyValue) {
+		if kv == nil || kv.ModRevision != b.changed {
+			lags[b.in] = b.revision
+		}
+	})
+	return lags
+}
+
+// anyRevoked is isRevoked for many leases.
+func (s *Service) anyRevoked(ctx context.Context, ids []uint64) (found bool) {
+	_ = readEach(ctx, s.kv, ids, leaseKey, func(_ uint64, kv *mvccpb.KeyValue) {
+		if kv == nil {
+			found = true
+		} else if revoked, _ := s.revokeIfEnded(ctx, kv); revoked {
+			found = true
+		}
+	})
+	return found
+}
+
+// readEach reads the key of each item, in few calls. It visits the item with nil if there is no such key.
+func readEach[T any](ctx context.Context, kv clientv3.KV, items []T, key func(T) string, visit func(T, *mvccpb.KeyValue)) error {
+	for some := range slices.Chunk(items, etcdclient.MaxTxnOps) {
+		reads := make([]clientv3.Op, len(some))
+		for i, item := range some {
+			reads[i] = clientv3.OpGet(key(item))
+		}
+		reply, err := kv.Txn(ctx).Then(reads...).Commit()
+		if err != nil {
+			return err
+		}
+		for i, item := range some {
+			visit(item, append(reply.Responses[i].GetResponseRange().Kvs, nil)[0])
+		}
+	}
+	return nil
 }

@@ -2,8 +2,6 @@ package advisory
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,8 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/cluster/control"
-	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/sql/activity"
 )
 
 // A meter counts the keys that a node reads from etcd, by its transactions and its watches.
@@ -109,36 +105,5 @@ func TestAWaiterGetsItsLockAlthoughTheWatchStalls(t *testing.T) {
 	holder.UnlockAll()
 	if err := <-granted; err != nil {
 		t.Fatal(err)
-	}
-}
-
-// The two short forms of a record's blockers are compared with the full one, on random queues.
-func TestTheNearestBlockersLeadToAllOthers(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 5000 {
-		q := make(queue, 1+random.IntN(7))
-		for i := range q {
-			q[i] = record{pid: activity.PID(i), created: int64(i), changed: int64(i), lock: Key{Database: catalog.TableID(random.IntN(3))}}
-			q[i].claim = []claim{sharedClaim, exclusiveClaim, upgradeClaim}[random.IntN(3)]
-			if q[i].claim == upgradeClaim {
-				q[i].changed += random.Int64N(7)
-			}
-		}
-		for position := range q {
-			all, reached := q.blockers(position), q.blockingPIDs(position, true)
-			if first, blocked := q.firstBlocker(position); blocked != (len(all) > 0) || blocked && first != all[0] {
-				t.Fatalf("in %v, the first blocker of %d is %v", q, position, first)
-			}
-			for i := 0; i < len(reached); i++ {
-				for _, next := range q.blockingPIDs(int(reached[i]), true) {
-					if !slices.Contains(reached, next) {
-						reached = append(reached, next)
-					}
-				}
-			}
-			if slices.ContainsFunc(all, func(r record) bool { return !slices.Contains(reached, r.pid) }) {
-				t.Fatalf("in %v, the waits of %d lead only to %v", q, position, reached)
-			}
-		}
 	}
 }

@@ -2,15 +2,13 @@ package advisory
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"maps"
+	"iter"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/sql/activity"
 )
@@ -40,15 +38,20 @@ type claim string
 const (
 	sharedClaim    claim = "shared"
 	exclusiveClaim claim = "exclusive"
-	// upgradeClaim holds a shared lock, and holds or asks for the exclusive one too.
+	// tryClaim is sharedClaim for a session that does not wait. It is written since wire.V8.
+	tryClaim claim = "try"
+	// heldClaim holds a shared lock, wherever the record stands. It is written since wire.V8.
+	heldClaim claim = "held"
+	// upgradeClaim holds a shared lock, and holds or asks for the exclusive one too. It is followed by the place of
+	// that request. A node from before wire.V8 writes no place and reads none, and then all later records wait.
 	upgradeClaim claim = "upgrade"
+	// lastUpgradeClaim has its place behind all the records that were there when it was written.
+	lastUpgradeClaim = upgradeClaim + " last"
 )
 
-func claimOf(mode Mode) claim {
-	if mode == Shared {
-		return sharedClaim
-	}
-	return exclusiveClaim
+// upgradeBefore returns the claim of an upgrade that goes just ahead of an exclusive request.
+func upgradeBefore(waiter *record) claim {
+	return claim(fmt.Sprint(upgradeClaim, " ", waiter.place-1))
 }
 
 // A record is one session's place in the queue of one lock.
@@ -57,9 +60,28 @@ type record struct {
 	lock  Key
 	lease uint64
 	pid   activity.PID
-	claim claim
 
 	created, changed int64 // revisions of etcd
+
+	// The rest is set by claiming.
+	claim     claim
+	shares    bool  // it holds the shared lock, whatever else is in the queue
+	exclusive bool  // it holds or asks for the exclusive lock
+	place     int64 // of its request: twice a revision, so that an upgrade fits in between
+}
+
+// claiming returns the record with a claim. One that it does not know cannot be honoured, and so keeps all later ones out.
+func (r record) claiming(c claim) record {
+	kind, place, _ := strings.Cut(string(c), " ")
+	r.claim, r.place = c, 2*r.created
+	r.shares = c == heldClaim || claim(kind) == upgradeClaim
+	r.exclusive = c != sharedClaim && c != tryClaim && c != heldClaim
+	if c == lastUpgradeClaim {
+		r.place = 2 * r.changed
+	} else if n, err := strconv.ParseInt(place, 10, 64); err == nil {
+		r.place = n
+	}
+	return r
 }
 
 // meets reports whether two records of a queue may be of one database.
@@ -70,9 +92,24 @@ func (r record) covers(other record) bool {
 	return r.lock.Database == 0 || r.lock.Database == other.lock.Database
 }
 
-// waitsFor reports whether r conflicts with an earlier record.
-func (r *record) waitsFor(earlier *record) bool {
-	return (r.claim != sharedClaim || earlier.claim != sharedClaim) && r.meets(*earlier)
+// waitsFor is the one rule of who blocks whom: a request waits for each conflicting holder, and for each conflicting
+// request with an earlier place. A record that waits for none is granted, and stays so. That is because a new request
+// takes the last place, and a request goes ahead only of those that are sure to be waiting: see passWaiters.
+func (r *record) waitsFor(other *record) bool {
+	switch {
+	case r.key == other.key || !r.meets(*other):
+		return false
+	case r.exclusive:
+		return other.shares || other.place < r.place
+	default:
+		return !r.shares && other.exclusive && other.place < r.place
+	}
+}
+
+// standsFor reports whether a blocker of a waiter waits for all those that queue.blockers yields after it. They can then
+// be left out of a search for cycles, so that a queue's waits grow only with its length.
+func (r *record) standsFor(waiter *record) bool {
+	return r.claim == exclusiveClaim && r.created < waiter.created && !waiter.shares && r.covers(*waiter)
 }
 
 // A queue is the records of one lock, the oldest first.
@@ -91,7 +128,7 @@ func parse(kvs []*mvccpb.KeyValue) (records queue, err error) {
 }
 
 func parseRecord(key string, claimed []byte, created, changed int64) (record, error) {
-	r := record{key: key, claim: claim(claimed), created: created, changed: changed}
+	r := record{key: key, created: created, changed: changed}.claiming(claim(claimed))
 	var value, serial uint64
 	name, database, hasDatabase := strings.Cut(key, databaseMark)
 	_, err := fmt.Sscanf(name, queueFormat+recordFormat, &value, &r.lock.Pair, &r.lease, &r.pid, &serial)
@@ -113,177 +150,52 @@ func (q queue) find(key string) int {
 	return slices.IndexFunc(q, func(r record) bool { return r.key == key })
 }
 
-// blockers returns the records that the one at a position has to wait for. It is granted if there
-// are none, and then stays so whatever else joins the queue or changes in it.
-//
-// A record waits for the earlier ones that conflict with it. An upgrade keeps its place, so that it
-// does not wait for those who wait for it. But it must also wait for the later records that may
-// have been granted while it was shared: those that came before the upgrade, and are not behind an
-// exclusive one.
-func (q queue) blockers(position int) []record {
-	blockers, _ := q.judge(position)
-	return blockers
+// blockers yields the records that the one at a position waits for: the older ones from the nearest on, and then the newer.
+func (q queue) blockers(position int) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		for i := 1; i < len(q); i++ {
+			at := position - i
+			if at < 0 {
+				at = i
+			}
+			if q[position].waitsFor(&q[at]) && !yield(&q[at]) {
+				return
+			}
+		}
+	}
 }
 
-// judge returns the blockers of a record and, for an upgrade, the exclusive records that keep later ones from being among them.
-func (q queue) judge(position int) (blockers, shields []record) {
-	for i := range position {
+// firstBlocker returns the oldest of a record's blockers, or nil if it is granted.
+func (q queue) firstBlocker(position int) *record {
+	for i := range q {
 		if q[position].waitsFor(&q[i]) {
-			blockers = append(blockers, q[i])
+			return &q[i]
 		}
 	}
-	later, shields := q.judgeLater(position)
-	return append(blockers, later...), shields
+	return nil
 }
 
-// firstBlocker returns the oldest of a record's blockers, if it has any.
-func (q queue) firstBlocker(position int) (record, bool) {
-	for i := range position {
-		if q[position].waitsFor(&q[i]) {
-			return q[i], true
+func (q queue) isGranted(position int) bool { return q.firstBlocker(position) == nil }
+
+// upgradeOf returns the claim with which a record that holds the shared lock goes ahead of the waiters, as in PostgreSQL.
+// That is safe while the record that it returns too is there, unless that is nil: an exclusive request waits for the
+// upgrader, and all that are behind it wait for that request.
+func (q queue) upgradeOf(r record) (claim, *record) {
+	for i := range q {
+		if q[i].claim == exclusiveClaim && q[i].covers(r) {
+			return upgradeBefore(&q[i]), &q[i]
 		}
 	}
-	if later, _ := q.judgeLater(position); len(later) > 0 {
-		return later[0], true
-	}
-	return record{}, false
+	return lastUpgradeClaim, nil
 }
 
-// blockingPIDs returns the sessions of a record's blockers. With nearest, it leaves out those before an exclusive
-// blocker that waits for all of them itself. Every cycle of waits remains, and a queue's waits grow only with its length.
-func (q queue) blockingPIDs(position int, nearest bool) (pids []activity.PID) {
-	for i := position - 1; i >= 0; i-- {
-		if !q[position].waitsFor(&q[i]) {
-			continue
-		}
-		pids = append(pids, q[i].pid)
-		if nearest && q[i].claim == exclusiveClaim && q[i].covers(q[position]) {
-			break
+// sharerFor returns a record that holds the shared lock and asks for no more, or nil. While that is unchanged
+// nobody has the exclusive lock, and so r may share it too.
+func (q queue) sharerFor(r record) *record {
+	for i := range q {
+		if !q[i].exclusive && q[i].covers(r) && q.isGranted(i) {
+			return &q[i]
 		}
 	}
-	slices.Reverse(pids)
-	later, _ := q.judgeLater(position)
-	for _, blocker := range later {
-		pids = append(pids, blocker.pid)
-	}
-	return pids
-}
-
-// judgeLater is judge for the records that come after the one at a position.
-func (q queue) judgeLater(position int) (blockers, shields []record) {
-	r := q[position]
-	for _, later := range q[position+1:] {
-		switch {
-		case r.claim != upgradeClaim || later.created > r.changed:
-			return blockers, shields
-		case !r.meets(later):
-		case later.claim == exclusiveClaim:
-			if !slices.ContainsFunc(shields, func(shield record) bool { return shield.covers(later) }) {
-				shields = append(shields, later)
-			}
-		case !slices.ContainsFunc(shields, later.meets):
-			blockers = append(blockers, later)
-		}
-	}
-	return blockers, shields
-}
-
-// readAll returns every lock's queue, and apart from them the records that have no lease. It revokes the leases that have ended.
-func (s *Service) readAll(ctx context.Context) (queues map[string]queue, void []record, err error) {
-	reply, err := s.kv.Txn(ctx).Then(clientv3.OpGet(leasePrefix, clientv3.WithPrefix()), clientv3.OpGet(lockPrefix, clientv3.WithPrefix())).Commit()
-	if err != nil {
-		return nil, nil, err
-	}
-	leased := map[string]bool{}
-	for _, kv := range reply.Responses[0].GetResponseRange().Kvs {
-		revoked, _ := s.revokeIfEnded(ctx, kv) // or the next call does
-		leased[string(kv.Key)] = !revoked
-	}
-	records, err := parse(reply.Responses[1].GetResponseRange().Kvs)
-	queues = map[string]queue{}
-	for _, r := range records {
-		if leased[leaseKey(r.lease)] {
-			queues[r.lock.prefix()] = append(queues[r.lock.prefix()], r)
-		} else {
-			void = append(void, r)
-		}
-	}
-	return queues, void, err
-}
-
-// An Entry is a session's hold on a lock, or its wait for one: a row of pg_locks.
-type Entry struct {
-	Key      Key
-	PID      activity.PID
-	Mode     Mode
-	Blockers []activity.PID // none if it is granted
-
-	since int64 // the revision at which it was asked for
-}
-
-// List returns the locks of all nodes.
-func (s *Service) List(ctx context.Context) ([]Entry, error) { return s.list(ctx, false) }
-
-// list is List. With nearest, the entries have only the blockers that the search for a deadlock needs.
-func (s *Service) list(ctx context.Context, nearest bool) (entries []Entry, err error) {
-	queues, _, err := s.readAll(ctx)
-	for _, q := range slices.SortedFunc(maps.Values(queues), func(a, b queue) int { return cmp.Compare(a[0].key, b[0].key) }) {
-		for position, r := range q {
-			entry := Entry{Key: r.lock, PID: r.pid, Mode: Shared, since: r.changed}
-			if r.claim == upgradeClaim {
-				entries = append(entries, entry)
-			}
-			if r.claim != sharedClaim {
-				entry.Mode = Exclusive
-			}
-			entry.Blockers = q.blockingPIDs(position, nearest)
-			entries = append(entries, entry)
-		}
-	}
-	return entries, err
-}
-
-// PIDsInUse returns the PIDs of this node that have a record. After a crash those outlast their sessions, and a new session must not pass for one of them.
-func (s *Service) PIDsInUse(ctx context.Context) (map[activity.PID]bool, error) {
-	reply, err := s.kv.Get(ctx, lockPrefix, clientv3.WithPrefix())
-	if err != nil {
-		return nil, err
-	}
-	records, err := parse(reply.Kvs)
-	pids := map[activity.PID]bool{}
-	for _, r := range records {
-		if r.pid.Node() == s.plane.Self() {
-			pids[r.pid] = true
-		}
-	}
-	return pids, err
-}
-
-// recentWaits returns the entry of each session that waits. A node's waiters share one reading of them.
-func (s *Service) recentWaits(ctx context.Context) (map[activity.PID]Entry, error) {
-	return s.waits.Since(ctx, time.Now().Add(-deadlockTimeout/4), func(ctx context.Context) (map[activity.PID]Entry, error) {
-		entries, err := s.list(ctx, true)
-		waits := map[activity.PID]Entry{}
-		for _, entry := range entries {
-			if len(entry.Blockers) > 0 {
-				waits[entry.PID] = entry
-			}
-		}
-		return waits, err
-	})
-}
-
-// closesCycle reports whether a session's wait is the latest in a cycle of waits. Of the sessions in
-// a deadlock only that one gives up.
-func closesCycle(waits map[activity.PID]Entry, pid activity.PID) bool {
-	own, seen := waits[pid], map[activity.PID]bool{}
-	for next := slices.Clone(own.Blockers); len(next) > 0; next = next[1:] {
-		if next[0] == pid {
-			return true
-		}
-		if wait := waits[next[0]]; !seen[next[0]] && wait.since < own.since {
-			seen[next[0]], next = true, append(next, wait.Blockers...)
-		}
-	}
-	return false
+	return nil
 }

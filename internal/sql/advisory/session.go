@@ -117,21 +117,18 @@ func (s *Session) open(ctx context.Context, key Key) (_ *hold, err error) {
 // acquire asks for a stronger mode than the session has, and notes what it leaves in etcd.
 func (s *Session) acquire(ctx context.Context, h *hold, request Request) (granted bool, err error) {
 	defer stage.NamedLock.Begin(ctx).End()
-	wanted := h.record
-	wanted.claim = claimOf(request.Mode)
-	if h.mode() == Shared {
-		wanted.claim = upgradeClaim
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.lease.alive, func() { cancel(errLost) })()
+	a, upgrades := attempt{lease: s.lease, own: &h.record}, h.mode() == Shared
+	switch {
+	case request.Try && request.Mode == Shared:
+		return a.tryShared(ctx)
+	case request.Try:
+		return a.tryExclusive(ctx, upgrades)
 	}
-	if request.Try {
-		granted, err = s.lease.try(ctx, wanted)
-	} else {
-		err = s.lease.wait(ctx, wanted, request.Timeout, stake{locks: len(s.holds) > 1 || h.mode() != 0, rows: s.MayHoldRows != nil && s.MayHoldRows()})
-		granted = err == nil
-	}
-	if granted || !request.Try {
-		h.record = wanted
-	}
-	return granted, err
+	err = a.wait(ctx, request, upgrades, stake{locks: len(s.holds) > 1 || upgrades, rows: s.MayHoldRows != nil && s.MayHoldRows()})
+	return err == nil, err
 }
 
 func (s *Session) count(h *hold, request Request) {
@@ -152,12 +149,18 @@ func (s *Session) count(h *hold, request Request) {
 // settle weakens or deletes a hold's record if it claims more than the session still needs.
 func (s *Session) settle(h *hold) (err error) {
 	needed := h.claim
-	if mode := h.mode(); mode != Exclusive {
-		needed = map[Mode]claim{Shared: sharedClaim}[mode]
+	switch mode := h.mode(); {
+	case mode == 0:
+		needed = ""
+	case mode == Exclusive || !h.claiming(needed).exclusive:
+	case s.service.version() >= wire.V8: // the record may have passed those that are before it
+		needed = heldClaim
+	default:
+		needed = sharedClaim
 	}
 	if needed != h.claim {
 		h.claim = needed
-		err = s.lease.write(h.record)
+		err = s.lease.weaken(h.record)
 	}
 	if needed == "" {
 		delete(s.holds, h.asked)
