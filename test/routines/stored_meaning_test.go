@@ -111,6 +111,11 @@ var changes = []struct {
 	{"ALTER TABLE counted DROP id", false},
 }
 
+// Later releases of PostgreSQL 15 refuse many changes to a table just because a stored text uses its row type. Earlier
+// ones allow them, as we do. Without that one dependency all of them show what the text means after the change.
+const forgetRowType = `DELETE FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = 'slip'::regtype
+	AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_trigger'::regclass)`
+
 // Each holder of a text meets each use of a row, and then pairs of changes. After each change that we allow, the text
 // must give PostgreSQL's answer. All of a holder's cases share a transaction, in which DDL needs no new version.
 func TestNoChangeAltersWhatAStoredTextMeans(t *testing.T) {
@@ -127,6 +132,7 @@ func TestNoChangeAltersWhatAStoredTextMeans(t *testing.T) {
 			}
 			text := heldText{fmt.Sprintf(holder.define, strings.ReplaceAll(use.text, "@", holder.row)), holder.query, use.fixesAll}
 			both.do("SAVEPOINT use; " + text.define)
+			both.postgres.Do(forgetRowType)
 			seconds := random.Perm(len(changes))
 			for i := range *pairs {
 				if len(firsts[u]) == 0 {
