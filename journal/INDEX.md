@@ -512,6 +512,8 @@ This page is generated. [README.md](README.md) says how.
 | [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
 | [4862](4862-waiters-share-one-copy-of-a-queue.md) | Waiters share one copy of a lock's queue, and clients get a ration of etcd | current |
 | [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | current |
+| [6001](6001-bound-the-calls-of-an-advisory-lock.md) | A request for an advisory lock takes a bounded number of calls | current |
+| [6005](6005-one-rule-of-who-blocks-whom.md) | One rule says who blocks whom among advisory locks | current |
 
 ### Bugs that independent checks found
 
@@ -564,6 +566,12 @@ This page is generated. [README.md](README.md) says how.
 | [3385](3385-one-cut-link.md) | One cut link fails statements | superseded by [4861](4861-a-detour-around-a-cut-link.md) |
 | [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
 | [4871](4871-a-read-gives-up-as-its-later-lock-would.md) | A read gives up as its later lock would | current |
+| [6002](6002-a-crowd-wedged-a-nodes-advisory-locks.md) | A crowd wedged a node's advisory locks | current |
+| [6003](6003-shared-tries-failed-each-other.md) | Tries for a shared lock failed each other | current |
+| [6004](6004-a-dead-nodes-lock-outlasted-its-lease.md) | A dead node's advisory lock outlasted its lease | current |
+| [6006](6006-an-upgrade-was-taken-for-a-deadlock.md) | An upgrade of an advisory lock was taken for a deadlock | current |
+| [6007](6007-the-order-of-a-queue-gave-a-deadlock.md) | The order of an advisory queue gave a deadlock | current |
+| [6008](6008-a-lost-advisory-lock-fenced-no-write-to-etcd.md) | A lost advisory lock fenced no write to etcd | current |
 
 ## Foreign keys and constraints
 
@@ -819,6 +827,7 @@ This page is generated. [README.md](README.md) says how.
 | [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 | [4540](4540-a-check-of-order-rows-and-dates.md) | An independent check of the order of work, row types and dates | current |
 | [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
+| [6000](6000-a-newer-postgresql-refuses-more.md) | A newer PostgreSQL refuses more changes, and a test took that for an answer | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -1110,6 +1119,7 @@ This page is generated. [README.md](README.md) says how.
 | [3420](3420-a-starting-node-gives-its-receipts.md) | A starting node gives its receipts | current |
 | [3421](3421-real-disks-count-as-old-after-a-start-on-copies.md) | Real disks count as old after a start on copies | current |
 | [3504](3504-full-followers-refuse-a-delete.md) | Full followers refuse a DELETE | current. Open |
+| [6009](6009-status-advised-old-copies-for-a-majority.md) | `status` advised old copies for two nodes of three | current |
 
 ## Placement and leadership
 

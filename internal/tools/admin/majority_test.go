@@ -1,6 +1,9 @@
 package admin
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestANodeIsNeededUntilItsReplicaHasMoved(t *testing.T) {
 	s := survey{Status: Status{
@@ -17,5 +20,15 @@ func TestANodeIsNeededUntilItsReplicaHasMoved(t *testing.T) {
 	s.Shards[0].Leader = 1
 	if s.needed()[3] || s.needed()[4] {
 		t.Error("it is needed, though its shard has a leader")
+	}
+}
+
+func TestAdviceForNodesThatAreDownSaysWhatAnOldCopyCanLose(t *testing.T) {
+	s := survey{Status: Status{Nodes: []Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c", Live: true}}}}
+	_, forOne := s.absence("a")
+	for _, remedy := range []string{forOne, s.bringBack([]string{"a", "b"})} {
+		if !strings.Contains(remedy, "only one node") || !strings.Contains(remedy, "lose confirmed writes") {
+			t.Errorf("the remedy is %q", remedy)
+		}
 	}
 }

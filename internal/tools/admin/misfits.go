@@ -16,7 +16,8 @@ import (
 // This file tells a node that runs, but with whose certificates nobody can talk to it, from one that is down.
 
 const (
-	startIt = "Start %s with its usual command. Its own disk will do, or an old copy, or an empty directory on a new machine at that address."
+	startIt = "Start %s with its usual command, on its own disk. An old copy, or an empty directory at that address, is safe for only one node " +
+		"of several, while all the others have their own disks. Otherwise it can lose confirmed writes."
 	renewIt = "Renew it, and copy it to the node:\nledgerline certs renew --dir CA --out NODE"
 )
 
