@@ -71,8 +71,9 @@ type txnBlock struct {
 type blockState struct {
 	kind        blockKind
 	failed      bool
-	committed   bool // its last statement has committed it, so its end must not fail
-	admitted    bool // a statement has passed admission control, so no later one is refused for overload
+	committed   bool               // its last statement has committed it, so its end must not fail
+	admitted    bool               // a statement has passed admission control, so no later one is refused for overload
+	discards    func(*pgerr.Error) // ends the session, if the block has run DISCARD ALL and then fails
 	isolation   string
 	readOnly    bool
 	began       time.Time
@@ -336,6 +337,9 @@ func (b *txnBlock) rollback(cause error) error {
 		return cause
 	}
 	cause = b.blameLapse(cause)
+	if cause != nil && b.discards != nil { // a pooler ignores the error, and would hand the session's state to its next client
+		b.discards(pgerr.New(pgerr.AdminShutdown, "terminating connection because DISCARD ALL has failed").WithDetail("%v", cause))
+	}
 	b.rollbackWrites()
 	b.settings.Restore(b.before)
 	b.leave()

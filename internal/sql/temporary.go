@@ -66,7 +66,10 @@ func (s *Session) discardTemporary(ctx context.Context, alone bool) error {
 	p.bind(&Statement{query: q}, nil, nil)
 	defer p.close()
 	s.block.period++
+	readOnly := s.block.readOnly // as in PostgreSQL, that does not keep a session from clearing up
+	s.block.readOnly = false
 	_, err = s.runLockedDDL(ctx, &p, alone)
+	s.block.readOnly = readOnly
 	return err
 }
 

@@ -270,6 +270,7 @@ func (s *Session) discard(ctx context.Context, p *Portal, what pg.DiscardMode, a
 	case s.block.kind == explicit:
 		return "", pgerr.New(pgerr.ActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
+	s.block.discards = s.client.Terminate
 	s.portals.closeAllBut(p)
 	s.statements.closeAll()
 	s.settings.ResetAll()

@@ -31,6 +31,32 @@ func TestASessionEndsIfItsDatabasesNameHasPassedOn(t *testing.T) {
 	}
 }
 
+// A pooler sends DISCARD ALL between two clients, and ignores an error.
+func TestDiscardAllResetsASessionOrEndsIt(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	const leave = "SET app.tenant = 'acme'; CREATE TEMP TABLE report (secret text)"
+	for _, discard := range []string{"BEGIN; DISCARD TEMP; COMMIT; RESET ALL", "DISCARD ALL"} {
+		conn.Do(leave)
+		conn.Do("SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY")
+		conn.Do(discard)
+		if got := conn.Text("SELECT to_regclass('report') IS NULL, current_setting('app.tenant') = '' -- " + discard); got != "t|t" {
+			t.Errorf("after %s in a read-only session: %s", discard, got)
+		}
+	}
+
+	conn.Do(leave)
+	n.Point("sql.committing-ddl").Hold()
+	discarded := conn.Go("DISCARD ALL")
+	n.Point("sql.committing-ddl").AwaitHeld()
+	n.Connect().Do("SELECT pg_cancel_backend($1)", conn.PgConn().PID())
+	n.Point("sql.committing-ddl").Release()
+	if err := <-discarded; err == nil || conn.Try("SELECT 1") == nil {
+		t.Errorf("a cancelled DISCARD ALL gave %v, and its session goes on", err)
+	}
+}
+
 func TestASessionEndsIfItsTemporaryTablesWereTaken(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1})
