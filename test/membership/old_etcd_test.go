@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/controltest"
 	"ledgerline/internal/tools/testcluster"
@@ -61,6 +63,37 @@ func TestPeersTellANodeThatEtcdHasGoneBack(t *testing.T) {
 	n.WipeDisk()
 	restartOn(n, etcd)
 	testcluster.Eventually(t, "the node to serve", func() error { return tryAlone(t, n, "SELECT FROM t") })
+}
+
+// Another application raises the revision of the old etcd, and no DDL has followed the copy.
+func TestAnEtcdThatWouldRepeatASequenceIsRefused(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--etcd", etcd.Address}}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE SEQUENCE ids")
+	conn.Do("SELECT nextval('ids')")
+	old := etcd.Copy()
+	conn.Do("SELECT max(nextval('ids')) FROM generate_series(1, 1000)")
+	n.Kill()
+	for last := writeAsAnotherApplication(t, etcd); writeAsAnotherApplication(t, old) < last; {
+	}
+	restartOn(n, old)
+	awaitEndFor(t, n, "etcd has gone back")
+}
+
+// writeAsAnotherApplication returns the revision of its write.
+func writeAsAnotherApplication(t *testing.T, etcd *controltest.Etcd) int64 {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{etcd.Address}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	reply, err := client.Put(t.Context(), "/other", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return reply.Header.Revision
 }
 
 // The release of format 5 kept no memory of etcd in its directory.
