@@ -341,7 +341,7 @@ func (s *Statement) ConfirmLocks(ctx context.Context) error {
 	commitsFirst := s.txn.autocommit && s.txn.buffer.Len() > 0
 	if commitsFirst || s.txn.isolation != txn.ReadCommitted {
 		s.grants.passedSnapshot = false
-	} else if s.returnsRows {
+	} else if s.returnsRows || s.txn.autocommit { // a lone statement that has written nothing has no commit to notice
 		if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
 			return err
 		}

@@ -174,7 +174,7 @@ func (db *DB) marksOf(fk *foreignKey, value keyValue) (marks []txn.Key, err erro
 
 // holdsKey reports whether one of the transaction's own rows of the parent has a key now.
 func (t *Txn) holdsKey(fk *foreignKey, encoded []byte) (bool, error) {
-	position, err := uniqueKey{fk.parent, fk.index, txn.Lock{Key: txn.Key{Bytes: encoded}}}.ownHolder(&t.buffer, t.eval.env)
+	position, err := uniqueKey{table: fk.parent, index: fk.index, lock: txn.Lock{Key: txn.Key{Bytes: encoded}}}.ownHolder(&t.buffer, t.eval.env)
 	return position != writeset.None, err
 }
 

@@ -66,11 +66,18 @@ func (c *parentCheck) flush(ctx context.Context) error {
 	}
 	t := c.txn
 	found, err := c.find(ctx)
-	if err == nil && len(t.dependencies) > 0 && slices.ContainsFunc(found, func(p foundParent) bool { return absent(p.Entry) }) {
+	isMissing := func(p foundParent) bool { return absent(p.Entry) }
+	if err == nil && len(t.dependencies) > 0 && slices.ContainsFunc(found, isMissing) {
 		if err := t.AwaitDependencies(ctx); err != nil { // one of them may be about to insert the key
 			return err
 		}
 		found, err = c.find(ctx)
+	}
+	if err == nil && slices.ContainsFunc(found, isMissing) {
+		if checked, err := c.checkInSuccessor(ctx); checked || err != nil {
+			c.values, c.keys, c.listed = nil, nil, nil
+			return err
+		}
 	}
 	if err == nil {
 		err = c.confirmNotReplaced(ctx, found)

@@ -18,11 +18,12 @@ type uniqueKey struct {
 	table *codec.Table
 	index *codec.Index
 	lock  txn.Lock
+	write *writeset.Write // which takes the value, if appendUniqueKeys has listed it
 }
 
 func (db *DB) newUniqueKey(table *codec.Table, index *codec.Index, value []byte) (uniqueKey, error) {
 	key, err := db.locate(index, value)
-	return uniqueKey{table, index, txn.Lock{Key: key, Prefix: !index.Primary, LockedAs: index.LockedAs}}, err
+	return uniqueKey{table: table, index: index, lock: txn.Lock{Key: key, Prefix: !index.Primary, LockedAs: index.LockedAs}}, err
 }
 
 // A keyName identifies a key or a unique value in a map.
@@ -128,6 +129,7 @@ func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey
 		if err != nil {
 			return nil, err
 		}
+		c.write = w
 		uniqueKeys = append(uniqueKeys, c)
 	}
 	return uniqueKeys, nil
@@ -167,7 +169,7 @@ func (s *Statement) requireFree(ctx context.Context, uniqueKeys []uniqueKey) err
 			return s.refuse(ctx, c.index, c.lock.Bytes)
 		}
 	}
-	return nil
+	return s.requireFreeInSuccessors(ctx, uniqueKeys)
 }
 
 // contradictsReads reports whether a SERIALIZABLE transaction may have read that a key is free, which a row has taken since.
