@@ -162,6 +162,7 @@ This page is generated. [README.md](README.md) says how.
 | [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
 | [4785](4785-what-is-left-of-p4-for-an-index-change.md) | The exceptions to P4 that an index change still has, and a way out of each | open. This is reasoning from [1033](1033-what-a-schema-change-waits-for.md), [2762](2762-a-write-leaves-a-doubt.md) and [2763](2763-start-again-as-often-as-it-must.md). No code was tried |
 | [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
+| [6012](6012-an-absent-key-counts-only-in-a-live-index.md) | An absent key counts only in an index that still gets writes | current |
 
 ### Bugs that independent checks found
 
@@ -188,6 +189,7 @@ This page is generated. [README.md](README.md) says how.
 | [3361](3361-a-block-forgot-its-first-index.md) | A block that had lost its lock forgot its first index | current |
 | [3362](3362-a-blocks-own-reindex-hid-a-lost-lock.md) | A block's own REINDEX hid a lost lock | current |
 | [3363](3363-a-successor-with-other-keys.md) | A successor with other keys was not taken for one | current |
+| [6013](6013-a-duplicate-passed-across-a-reindex.md) | A duplicate passed its statement across a `REINDEX` | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 
@@ -423,6 +425,7 @@ This page is generated. [README.md](README.md) says how.
 | [3370](3370-an-upsert-kept-a-replaced-default.md) | An upsert or a reinsert committed a replaced default | current |
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
+| [6015](6015-an-upsert-judged-a-row-from-before-a-rewrite.md) | An upsert judged a row from before a rewrite | current |
 
 ## Time
 
@@ -602,6 +605,7 @@ This page is generated. [README.md](README.md) says how.
 | [2062](2062-a-second-look-at-deferred-keys-and-new-plans.md) | A second look at deferred unique constraints, the new plans and inverted indexes | current |
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
+| [6014](6014-a-child-missed-its-parent-across-a-reindex.md) | A child missed its parent across a `REINDEX` | current |
 
 ## Hot rows and skew
 
@@ -873,6 +877,8 @@ This page is generated. [README.md](README.md) says how.
 | [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
 | [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
+| [6010](6010-a-failed-discard-all-leaked-a-session.md) | A failed `DISCARD ALL` gave a session to the next client | current |
+| [6016](6016-a-bound-write-followed-a-later-search-path.md) | A bound write followed a later `search_path` | current |
 
 ## The change feed
 
@@ -1211,6 +1217,7 @@ This page is generated. [README.md](README.md) says how.
 | [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
+| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | current |
 
 ## The storage engine and bulk loads
 

@@ -199,6 +199,7 @@ func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, se
 		}
 	}
 	p.sequence, p.needsSnapshot = s.portals.started, statement.Columns != nil
+	p.search, p.keepsSearch = s.settings.Planner.Path.Search, executed(statement.query.tree) == nil
 	return nil
 }
 

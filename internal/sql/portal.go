@@ -55,6 +55,10 @@ type Portal struct {
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
 
+	// search is the search_path at its Bind, which names its tables whatever is set later. That needs keepsSearch.
+	search      catalog.SearchList
+	keepsSearch bool
+
 	needsSnapshot   bool   // it has been bound, and may be a query: see Session.openBound
 	releaseSnapshot func() // set once its execution has been suspended
 
@@ -68,6 +72,7 @@ func (p *Portal) bind(statement *Statement, args []datum.Datum, formats []int16)
 	p.Statement, p.Formats = statement, append(p.Formats[:0], formats...)
 	p.state, p.target, p.args = bound, statement, append(p.args[:0], args...)
 	p.needsHeader, p.sent, p.sequence, p.position, p.ahead, p.transient = false, false, 0, 0, nil, false
+	p.keepsSearch = false
 }
 
 func (p *Portal) close() {

@@ -39,3 +39,24 @@ func TestACursorGivesNoRowsAfterAFetchThatWasCancelled(t *testing.T) {
 		}
 	}
 }
+
+func TestABoundWriteKeepsItsTable(t *testing.T) {
+	node := startNode(t)
+	admin, c := node.Connect(), connect(t, node)
+	admin.Do("CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE a.t AS SELECT 1 AS id; CREATE TABLE b.t AS SELECT 2 AS id")
+	for _, request := range [][]message{
+		{query("BEGIN; SET search_path = a")},
+		{parse("", "DELETE FROM t"), bind("held", ""), sync},
+		{query("SET search_path = b")},
+		{execute("held", 0), sync},
+		{query("INSERT INTO t VALUES (3); COMMIT")},
+	} {
+		c.send(request...)
+		if got := c.answer(); strings.Contains(got, "ERROR") {
+			t.Fatal(got)
+		}
+	}
+	if got := admin.Text("SELECT (SELECT count(*) FROM a.t), (SELECT count(*) FROM b.t)"); got != "0|2" {
+		t.Errorf("the tables have %s rows", got)
+	}
+}
