@@ -4,7 +4,7 @@ Status: current.
 Subject: Index changes: schema leases, jobs and uniqueness.
 
 **The problem.** A statement keeps its schema while it waits, and holds no lease. Checks of keys read an index's *newest* entries. If the index is replaced meanwhile, later commits write only its successor, and the check takes silence for an answer.
-`ON CONFLICT` allowed for that. Three other checks did not: [6013](6013-a-duplicate-passed-across-a-reindex.md), [6014](6014-a-child-missed-its-parent-across-a-reindex.md) and [6015](6015-an-upsert-judged-a-row-from-before-a-rewrite.md).
+`ON CONFLICT` allowed for that. Other checks did not: [6013](6013-a-duplicate-passed-across-a-reindex.md), [6014](6014-a-child-missed-its-parent-across-a-reindex.md), [6015](6015-an-upsert-judged-a-row-from-before-a-rewrite.md) and [6017](6017-a-refusal-rested-on-a-row-that-was-gone.md).
 
 | Option | Verdict |
 |---|---|

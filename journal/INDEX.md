@@ -190,6 +190,7 @@ This page is generated. [README.md](README.md) says how.
 | [3362](3362-a-blocks-own-reindex-hid-a-lost-lock.md) | A block's own REINDEX hid a lost lock | current |
 | [3363](3363-a-successor-with-other-keys.md) | A successor with other keys was not taken for one | current |
 | [6013](6013-a-duplicate-passed-across-a-reindex.md) | A duplicate passed its statement across a `REINDEX` | current |
+| [6017](6017-a-refusal-rested-on-a-row-that-was-gone.md) | A refusal rested on a row that was gone | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 

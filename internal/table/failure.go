@@ -52,11 +52,14 @@ func dependsOnRows(err error) bool {
 
 // ConfirmFailure returns what to report for a statement's error, which may be nil.
 func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
+	// A routine can raise any code for what it has found in a row. Only a conflict or a cancel says nothing of that.
+	if raised, ok := errors.AsType[*pgerr.Error](failure); ok && raised.Code[:2] != "40" && raised.Code[:2] != "57" {
+		if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
+			return err
+		}
+	}
 	if !dependsOnRows(failure) {
 		return failure
-	}
-	if err := s.checkNotRewritten(ctx, s.grants.list); err != nil {
-		return err
 	}
 	// The buffer does not say which keys ON CONFLICT has found free.
 	if s.txn.upserts.any() {

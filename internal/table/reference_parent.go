@@ -276,6 +276,11 @@ func (t *Txn) openSearch(ctx context.Context, a action, mode searchMode) (*child
 // conclude follows visitChildren, and is given its error. It records the search for the commit.
 func (c *childSearch) conclude(ctx context.Context, foundAny bool, err error) error {
 	t := c.txn
+	if dependsOnRows(err) { // the child that stands in the way may be gone from the table's new index
+		if err := c.checkNotRewritten(ctx, c.grants.list); err != nil {
+			return err
+		}
+	}
 	if err == nil && foundAny || dependsOnRows(err) {
 		err = cmp.Or(t.confirmTakenKeys(ctx, c.fk, c.removals), err)
 	}

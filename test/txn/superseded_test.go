@@ -16,6 +16,8 @@ func TestACheckLooksAgainIfItsIndexWasReplaced(t *testing.T) {
 	admin, rival, waiter := node.Connect(), node.Connect(), node.Connect()
 	admin.Do(`CREATE FUNCTION make_parent() RETURNS trigger LANGUAGE plpgsql AS
 		'BEGIN INSERT INTO t VALUES (NEW.code, NEW.code) ON CONFLICT DO NOTHING; RETURN NEW; END'`)
+	admin.Do(`CREATE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN IF NEW.n < 0 THEN RAISE 'no funds'; END IF; RETURN NEW; END$$`)
+	const guard = "CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION guard()"
 	const replace, rewrite = "CREATE UNIQUE INDEX next ON t (code)|DROP INDEX by_code", "ALTER TABLE t ALTER n TYPE numeric"
 	const child = "CREATE TABLE child (code int REFERENCES t (code)); CREATE TRIGGER p BEFORE INSERT ON child FOR EACH ROW EXECUTE FUNCTION make_parent()"
 	const upsert = "INSERT INTO t VALUES (1, 1, 5) ON CONFLICT (id) DO UPDATE SET n = 5 WHERE t.n IS NULL"
@@ -33,6 +35,10 @@ func TestACheckLooksAgainIfItsIndexWasReplaced(t *testing.T) {
 			[]string{"REINDEX TABLE t", "DROP INDEX by_code"}, "", "SELECT count(*) FROM t", "2"},
 		{child, "INSERT INTO t VALUES (7, 7)", "INSERT INTO child VALUES (7)", []string{"REINDEX TABLE t", rewrite}, "", "TABLE child", "7"},
 		{"", "UPDATE t SET n = NULL", upsert, []string{rewrite}, "", "SELECT n::int FROM t", "5"},
+		{guard, "UPDATE t SET n = 10", "UPDATE t SET n = n - 5", []string{rewrite}, "", "SELECT n::int FROM t", "5"},
+		{"", "UPDATE t SET code = 5", "INSERT INTO t VALUES (7, 1)", []string{"REINDEX TABLE t", replace}, "", "SELECT count(*) FROM t", "2"},
+		{"CREATE TABLE child (id int PRIMARY KEY REFERENCES t, n int); INSERT INTO child VALUES (1)", "DELETE FROM child", "DELETE FROM t",
+			[]string{"ALTER TABLE child ALTER n TYPE numeric"}, "", "SELECT count(*) FROM t", "0"},
 	} {
 		for _, change := range append(c.changes, "SELECT") {
 			admin.Do("DROP TABLE IF EXISTS child, t")

@@ -127,7 +127,8 @@ func (a *attempt) tryShared(ctx context.Context) (granted bool, err error) {
 		if reply, err = a.run(a.alive, a.releases, []clientv3.Cmp{unchanged(blocker)}, leave, read); err != nil {
 			break
 		}
-		if q = nil; !reply.Succeeded {
+		q = nil
+		if !reply.Succeeded {
 			q, err = parse(reply.Responses[0].GetResponseRange().Kvs)
 		}
 		if err == nil && q.find(a.own.key) < 0 {
