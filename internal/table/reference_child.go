@@ -17,6 +17,8 @@ type parentCheck struct {
 	fk  *foreignKey
 	// share also takes the locks that make a remover of those keys wait for this transaction.
 	share bool
+	// former, unless it is nil, is the key in the index that fk's has replaced since the snapshot.
+	former *foreignKey
 
 	values []keyValue
 	keys   []uniqueKey

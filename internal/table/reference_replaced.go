@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -30,6 +31,7 @@ func (c *parentCheck) confirmNotReplaced(ctx context.Context, found []foundParen
 		return nil
 	}
 	since := max(t.snapshot, fk.parent.Primary.ReadableAt) // a rewrite's copies do not tell what became of their rows before
+	past := cmp.Or(c.former, fk)
 	var values []keyValue
 	takers := map[string][]byte{} // by key, the primary key of its row, or nil if that has been inserted since
 	for i, parent := range found {
@@ -49,7 +51,7 @@ func (c *parentCheck) confirmNotReplaced(ctx context.Context, found []foundParen
 		} else if fk.index.Primary || parent.Time <= since {
 			continue
 		}
-		values, takers[string(c.keys[i].lock.Bytes)] = append(values, c.values[i]), key.Bytes
+		values, takers[string(past.encode(past.index, c.values[i]))] = append(values, c.values[i]), key.Bytes
 	}
 	if len(values) == 0 {
 		return nil
@@ -64,10 +66,10 @@ func (c *parentCheck) confirmNotReplaced(ctx context.Context, found []foundParen
 	defer s.reader.Rollback()
 	s.snapshot, s.start = since, 0
 	s.reader.SetSnapshot(since)
-	if !fk.index.UsableAt(since) {
-		return s.confirmKeysKept(ctx, fk, takers)
+	if !past.index.UsableAt(since) {
+		return s.confirmKeysKept(ctx, past, takers)
 	}
-	return s.eachParent(ctx, fk, values, true, func(encoded []byte, row *Row) error {
+	return s.eachParent(ctx, past, values, true, func(encoded []byte, row *Row) error {
 		if !bytes.Equal(takers[string(encoded)], row.Ref.entry.Key) {
 			return errConcurrentUpdate
 		}

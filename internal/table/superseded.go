@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -96,7 +97,7 @@ func (c *parentCheck) checkInSuccessor(ctx context.Context) (checked bool, _ err
 	fk.parent = t.db.compile(parent)
 	fk.index, fk.suspect = fk.parent.Index(index.ID), schema.Suspect(index)
 	fk.row = make([]datum.Datum, max(len(parent.Columns), len(fk.row)))
-	next := parentCheck{txn: t, fk: &fk, share: c.share}
+	next := parentCheck{txn: t, fk: &fk, share: c.share, former: cmp.Or(c.former, c.fk)}
 	for _, value := range c.values {
 		if err := next.add(ctx, value); err != nil {
 			return false, err

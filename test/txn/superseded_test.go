@@ -34,6 +34,7 @@ func TestACheckLooksAgainIfItsIndexWasReplaced(t *testing.T) {
 		{"", "INSERT INTO t VALUES (7, 7); DELETE FROM t WHERE id = 7", "INSERT INTO t VALUES (8, 7); SELECT",
 			[]string{"REINDEX TABLE t", "DROP INDEX by_code"}, "", "SELECT count(*) FROM t", "2"},
 		{child, "INSERT INTO t VALUES (7, 7)", "INSERT INTO child VALUES (7)", []string{"REINDEX TABLE t", rewrite}, "", "TABLE child", "7"},
+		{child, "INSERT INTO t VALUES (7, 7)", "SELECT; INSERT INTO child VALUES (7)", []string{"REINDEX TABLE t"}, "", "TABLE child", "7"},
 		{"", "UPDATE t SET n = NULL", upsert, []string{rewrite}, "", "SELECT n::int FROM t", "5"},
 		{guard, "UPDATE t SET n = 10", "UPDATE t SET n = n - 5", []string{rewrite}, "", "SELECT n::int FROM t", "5"},
 		{"", "UPDATE t SET code = 5", "INSERT INTO t VALUES (7, 1)", []string{"REINDEX TABLE t", replace}, "", "SELECT count(*) FROM t", "2"},

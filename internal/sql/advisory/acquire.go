@@ -93,7 +93,8 @@ func (a *attempt) tryExclusive(ctx context.Context, upgrades bool) (granted bool
 		kept = nil
 		if upgrades {
 			var passed *record
-			if wanted, passed = q.upgradeOf(*a.own); passed != nil { // no revision shows a deletion
+			wanted, passed = q.upgradeOf(*a.own)
+			if passed != nil { // no revision shows a deletion
 				kept = append(kept, unchanged(passed))
 			}
 		}
@@ -116,7 +117,8 @@ func (a *attempt) tryShared(ctx context.Context) (granted bool, err error) {
 	q, err := a.write(ctx, wanted, shortQueue)
 	for err == nil {
 		var blocker *record
-		if blocker, err = a.blockerNow(ctx, q); err != nil || blocker == nil {
+		blocker, err = a.blockerNow(ctx, q)
+		if err != nil || blocker == nil {
 			return err == nil, err
 		}
 		if _, err := a.clearOne(ctx, blocker); err != nil {
