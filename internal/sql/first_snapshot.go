@@ -53,6 +53,7 @@ func (s *Session) fixSnapshot(ctx context.Context) error {
 			break
 		}
 	}
+	b.txn.ReserveSnapshot()
 	return s.awaitKeptSnapshots(ctx, true)
 }
 

@@ -15,6 +15,9 @@ import (
 
 // CheckUnwritten fails if the transaction keeps a snapshot, and a table has been written since.
 // The caller must keep its writers out. It scans the table twice.
+//
+// A snapshot that is only reserved is given up instead. PostgreSQL's DDL would have kept that writer out from the
+// start, so either comes first, and nothing shows that the whole block did not begin after the writer.
 func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 	if !t.KeepsSnapshot() {
 		return nil
@@ -23,6 +26,9 @@ func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 		return err
 	} else if !written {
 		t.used.noteUnwritten(table.ID, t.snapshot)
+		return nil
+	} else if t.reserved {
+		t.ForgetSnapshot()
 		return nil
 	}
 	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q was written between the transaction's snapshot and its lock", table.Name).
