@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/resource/latency"
 	"ledgerline/internal/storage/raftlog"
+	"ledgerline/internal/storage/store"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// replicas have that work, so moving leaders would gain nothing. For the next bulkTicks, a write may
 	// take bulkStallTicks.
 	bulkBytes, bulkTicks, bulkStallTicks = 1 << 20, 100, 5 * stallTicks
+	// storeStallTicks is how long the store may take no write. A healthy one can make them wait for a flush.
+	storeStallTicks = 3 * stallTicks
 	// probationTicks is how long a disk that stalled must then keep up, before
 	// the node leads again. A very slow disk stalls again within that time.
 	probationTicks = 50
@@ -57,6 +60,26 @@ func (s *stallDetector) keepsUp(synced, end raftlog.Position, now int64) bool {
 		s.healthyAt = now + probationTicks
 	}
 	return now >= s.healthyAt
+}
+
+// A storeWatch tells, from tick to tick, whether the store takes writes. If it does not, no replica of the node
+// applies its log, although the log itself may be quick and the node answers its peers.
+type storeWatch struct {
+	ended     uint64 // commits, at the last tick
+	movedAt   int64  // the last tick at which one had ended, or none was under way
+	healthyAt int64  // the tick at which probation ends
+}
+
+func (w *storeWatch) keepsUp(commits store.Commits, now int64) bool {
+	if commits.Ended != w.ended || commits.Ended == commits.Begun {
+		w.ended, w.movedAt = commits.Ended, now
+	} else if now-w.movedAt >= storeStallTicks {
+		if now >= w.healthyAt {
+			slog.Warn("the store takes no writes: this node transfers its leaderships")
+		}
+		w.healthyAt = now + probationTicks
+	}
+	return now >= w.healthyAt
 }
 
 // DiskHangs reports whether one write of the log has been going on for longer than any should.

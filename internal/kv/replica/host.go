@@ -308,13 +308,15 @@ func (h *Host) spawn(task func()) {
 // ticks, and so does not mistake its own stall for its leader's failure.
 func (h *Host) keepTicking() {
 	stalls, slow := stallDetector{end: h.log.End()}, false
+	var applies storeWatch
 	for range ticker.Every(h.ctx, tickInterval) {
 		h.logProgress.notify()
 		if fault.On("replica.frozen") {
 			continue
 		}
 		now := h.ticks.Add(1)
-		h.stalled.Store(!stalls.keepsUp(h.log.Synced(), h.log.End(), now))
+		logKeepsUp, storeKeepsUp := stalls.keepsUp(h.log.Synced(), h.log.End(), now), applies.keepsUp(h.config.Store.Commits(), now)
+		h.stalled.Store(!logKeepsUp || !storeKeepsUp)
 		h.comparePeers(&stalls, now)
 		slow = h.config.Transport.Slow() || slow && now < stalls.bulkUntil // nobody is judged during a bulk load
 		if slow {                                                          // that verdict has taken seconds already
