@@ -135,6 +135,23 @@ func TestLargeDeletionsStopBeforeTheReserveIsGone(t *testing.T) {
 	conn.Do("DROP TABLE wide")
 }
 
+func TestABulkJobAndAnExpiryDeleteOnAFullDisk(t *testing.T) {
+	n := startLoaded(t, 1).Node(1)
+	moveToSmallDisk(t, n)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE events (id int PRIMARY KEY, at date); INSERT INTO events SELECT g, '2000-01-01' FROM generate_series(1, 100) g")
+	leaveFree(t, n, 30<<20) // of a reserve of 40 MB
+	awaitCode(t, conn, pgerr.DiskFull, touch)
+	conn.Do("SELECT ledgerline.wait_job(ledgerline.run_in_batches('DELETE FROM events WHERE id > 50'))")
+	conn.Do("ALTER TABLE events SET (ttl_column = at, ttl = '1 day')")
+	testcluster.Eventually(t, "the rows to expire", func() error {
+		if left := conn.Int("SELECT count(*) FROM events"); left > 0 {
+			return fmt.Errorf("%d are left", left)
+		}
+		return nil
+	})
+}
+
 func TestKnownBugFullFollowersRefuseALargeDeletionThatWouldFit(t *testing.T) {
 	c := startLoaded(t, 3)
 	followers := c.Nodes[1:]
