@@ -241,7 +241,7 @@ func (r *bulkRunner) runBatches(ctx context.Context, turn *change.Turn, result *
 			waits = false
 		}
 		if !batch.Waits {
-			paced.Account(pace.Use{CPU: took, Written: int64(bytes)}, turn.FullPace)
+			paced.Account(ctx, pace.Use{CPU: took, Written: int64(bytes)}, turn.FullPace)
 		}
 	}
 	return nil

@@ -80,7 +80,7 @@ func (s *Service) openTransfer(ctx context.Context, h handover, fullPace func(*b
 	pacer := s.governor.NewWorker()
 	return s.workers.OpenWith(h.Peer, bulk.Setup{Layout: *s.config.Placement.Layout()}, func(p *bulk.Progress) (bool, error) {
 		full := fullPace(p)
-		pacer.Account(pace.Use{WorkerCPU: p.Worked, Written: p.Written, Copied: p.Received}, full)
+		pacer.Account(ctx, pace.Use{WorkerCPU: p.Worked, Written: p.Written, Copied: p.Received}, full)
 		if err := h.moved(p.Sent, p.Received); err != nil {
 			return false, err
 		}

@@ -169,7 +169,7 @@ func (w *worker) sortPages(pages <-chan *page) error {
 		if p.firstCall {
 			use.CPU = firstCallCost
 		}
-		w.pace.Account(use, w.local.fullPace.Load())
+		w.pace.Account(w.ctx, use, w.local.fullPace.Load())
 		if err := w.addPage(p); err != nil {
 			return err
 		}

@@ -138,7 +138,7 @@ func (w *worker) supervise(p *bulk.Progress) (fullPace bool, err error) {
 			return false, err
 		}
 	}
-	w.pace.Account(pace.Use{WorkerCPU: p.Worked, Written: written}, w.local.fullPace.Load())
+	w.pace.Account(w.ctx, pace.Use{WorkerCPU: p.Worked, Written: written}, w.local.fullPace.Load())
 	err = w.yield()
 	return w.local.fullPace.Load(), err
 }

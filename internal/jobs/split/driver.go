@@ -317,7 +317,7 @@ func (d *driver) flush(ctx context.Context) (err error) {
 	}
 	d.noteCopied(sent)
 	if d.paced {
-		d.worker.Account(pace.Use{Written: 2 * int64(sent)}, d.record().FullPace) // to the Raft log, and to the store
+		d.worker.Account(ctx, pace.Use{Written: 2 * int64(sent)}, d.record().FullPace) // to the Raft log, and to the store
 	}
 	return nil
 }

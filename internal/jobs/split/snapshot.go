@@ -101,7 +101,7 @@ func (d *driver) sendFiles(ctx context.Context) (next *store.Position, err error
 // deliver has all of a child's replicas copy a part at once, and then its leader log it.
 func (d *driver) deliver(ctx context.Context, w *shard.PartWriter, to *store.Position) error {
 	part, err := w.Offer(to, func(bytes int) {
-		d.NewWorker().Account(pace.Use{Written: int64(bytes), Copied: int64(bytes)}, d.record().FullPace)
+		d.NewWorker().Account(ctx, pace.Use{Written: int64(bytes), Copied: int64(bytes)}, d.record().FullPace)
 	})
 	if part == nil {
 		return err

@@ -17,6 +17,8 @@
 //     after each. Within a slice it offers the core to waiting threads, and backs off
 //     if one took it.
 //   - All workers together stay within the share, however many there are.
+//   - A job can delay only itself. Whatever it charges, it keeps another job waiting for at most maxSharedWait,
+//     and the store's flushes and compactions for no longer than one slice does.
 //   - The share has a minimum, so work ends under any load.
 package pace
 
@@ -41,6 +43,8 @@ const (
 	// maxCharge bounds what one slice is charged. A longer one was blocked on
 	// the disk or the network, not running.
 	maxCharge = 2 * slice
+	// maxSharedWait bounds how long one charge keeps other workers waiting. The usual ones are shorter.
+	maxSharedWait = 200 * time.Millisecond
 	// maxCredit bounds the unused time that workers may catch up on. It makes up for waking late,
 	// which on a busy machine would hold them well below the minimum share.
 	maxCredit = 10 * slice
@@ -75,9 +79,10 @@ type Governor struct {
 	slowPart                float64       // of the recent requests
 	building                bool          // some of them were a job's
 	workerCPU, disk, copies rate
-	busy                    atomic.Bool // see Busy
-	hasForeground           atomic.Bool // there is a foreground
-	hasRequests             atomic.Bool // it was active in the last tick
+	lumps                   virtualClock // see chargeLump
+	busy                    atomic.Bool  // see Busy
+	hasForeground           atomic.Bool  // there is a foreground
+	hasRequests             atomic.Bool  // it was active in the last tick
 }
 
 // NewGovernor returns a governor that follows the foreground until ctx ends.
@@ -164,7 +169,10 @@ func Building() bool { return building.Get().Load() }
 
 // A virtualClock limits a rate, as a token bucket does. Each slice advances it by the slice's
 // length divided by a number of cores, and a worker waits until real time has caught up.
-type virtualClock struct{ time.Time }
+type virtualClock struct {
+	time.Time
+	aloneUntil time.Time // when the last wait that addBounded has left to one worker ends
+}
 
 // add charges a slice that has just ended, and returns how far the clock is then ahead of now.
 func (t *virtualClock) add(now time.Time, ran time.Duration, cores float64) time.Duration {
@@ -173,6 +181,19 @@ func (t *virtualClock) add(now time.Time, ran time.Duration, cores float64) time
 	}
 	t.Time = t.Add(time.Duration(float64(ran) / cores))
 	return t.Sub(now)
+}
+
+// addBounded is add for work of any length. The clock takes at most maxSharedWait of it, and the worker waits for the rest alone.
+func (t *virtualClock) addBounded(now time.Time, ran time.Duration, cores float64) time.Duration {
+	cost := time.Duration(float64(ran) / cores)
+	if waited := now.Add(min(0, t.aloneUntil.Sub(now))); cost > maxSharedWait && !t.aloneUntil.IsZero() && t.Before(waited) {
+		t.Time = waited // that time was no unused time, for the next long charge to catch up on
+	}
+	wait := t.add(now, ran, cores)
+	if alone := min(wait, cost) - maxSharedWait; alone > 0 {
+		t.Time, t.aloneUntil = t.Add(-alone), now.Add(wait)
+	}
+	return wait
 }
 
 // charge accounts for a slice that has just ended. It returns how long its worker must wait for

@@ -1,8 +1,10 @@
 package pace
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -273,7 +275,7 @@ func TestAJobHasPrecedenceOnlyForItsFirstSeconds(t *testing.T) {
 		g.hasRequests.Store(true)
 		for _, length := range []time.Duration{2 * precedence, precedence / 2} {
 			for began := time.Now(); time.Since(began) < length; time.Sleep(tick) {
-				g.NewWorker().Account(Use{WorkerCPU: slice}, true)
+				g.NewWorker().Account(t.Context(), Use{WorkerCPU: slice}, true)
 				if age := time.Since(began); g.PrefersJob() != (age < precedence) {
 					t.Fatalf("after %v the job is preferred: %t", age, g.PrefersJob())
 				}
@@ -284,4 +286,56 @@ func TestAJobHasPrecedenceOnlyForItsFirstSeconds(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLongChargesKeepToTheShare(t *testing.T) {
+	disk, began := rate{share: 1e6}, time.Now()
+	now := began
+	for range 100 {
+		now = now.Add(disk.charge(now, 10e6))
+	}
+	if took := now.Sub(began); took < 980*time.Second || took > 1000*time.Second {
+		t.Errorf("1,000 MB at 1 MB a second took %v", took)
+	}
+}
+
+func TestAJobDelaysOnlyItself(t *testing.T) {
+	const share = 0.25
+	for i, field := range reflect.VisibleFields(reflect.TypeFor[Use]()) {
+		synctest.Test(t, func(t *testing.T) {
+			// A count of nanoseconds or of bytes then stands for the same time.
+			g := &Governor{share: share, minShare: share, workerCPU: rate{share: share}, disk: rate{share: share * 1e9}, copies: rate{share: share * 1e9}}
+			g.hasForeground.Store(true)
+			useOf := func(d time.Duration) (use Use) {
+				reflect.ValueOf(&use).Elem().Field(i).SetInt(int64(d))
+				return use
+			}
+			within := func(most time.Duration, what string, wait func()) {
+				began := time.Now()
+				if wait(); time.Since(began) > most {
+					t.Errorf("after a minute of %s, %s has waited for %v", field.Name, what, time.Since(began))
+				}
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			g.NewWorker().Account(ctx, useOf(10*slice), false) // after a long rest, the first charge is free
+			ended := make(chan struct{})
+			go func() {
+				defer close(ended)
+				g.NewWorker().Account(ctx, useOf(time.Minute), false)
+			}()
+			synctest.Wait()
+			flush := g.NewWorker()
+			time.Sleep(slice)
+			within(10*slice, "a flush", flush.YieldMaintenance)
+			within(maxSharedWait+50*slice, "another job", func() { g.NewWorker().Account(ctx, useOf(10*slice), false) })
+			within(maxSharedWait, "a deletion", func() { g.AccountDeletion(1000) })
+			select {
+			case <-ended:
+				t.Errorf("after a minute of %s, the job itself has not waited", field.Name)
+			case <-time.After(time.Minute):
+			}
+			cancel()
+			within(0, "a cancelled job", func() { <-ended })
+		})
+	}
 }
