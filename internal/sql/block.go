@@ -85,6 +85,7 @@ type blockState struct {
 	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
 	spills      *change.Spills                    // nil until txn spills: see spill.go
 	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
+	called      []*calledJob                      // see called_jobs.go
 	edits       []publicationEdit                 // those of detached that are about publications
 	channels    channelActions                    // of txn
 	beforeDDL   []func(context.Context) error     // run before its DDL commits
@@ -106,6 +107,7 @@ type savepoint struct {
 	locks    lockMark
 	portals  uint64 // how many portals the session had started
 	detached int    // how many such jobs the block had
+	called   int    // and how many calledJobs
 	channels int    // and how many channelActions
 	charged  int    // to the session's memory
 }
@@ -132,7 +134,7 @@ func (b *txnBlock) checkWritable(command string) error {
 	if b.readOnly || b.txn.ReadsPast() {
 		return pgerr.New(pgerr.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
 	}
-	if len(b.detached) > 0 {
+	if len(b.detached) > 0 || b.hasBulkJob() {
 		return errDetachedInBlock
 	}
 	return nil
@@ -317,10 +319,14 @@ func (b *txnBlock) commit(ctx context.Context) error {
 	if err := b.completeHeldCursors(ctx); err != nil {
 		return b.rollback(err)
 	}
+	wrote := b.committed || b.hasWritten()
 	if err := b.commitWrites(ctx); err != nil {
 		return b.rollback(err)
 	}
 	if err := b.beginDetached(ctx); err != nil {
+		return b.rollback(err)
+	}
+	if err := b.beginCalled(ctx, wrote || len(b.detached) > 0); err != nil {
 		return b.rollback(err)
 	}
 	b.portals.holdCursors()
@@ -507,7 +513,7 @@ func (b *txnBlock) pushSavepoint(name string) error {
 		return err
 	}
 	b.savepoints = append(b.savepoints, savepoint{
-		name: name, charged: bytes, writes: writes, detached: len(b.detached), channels: len(b.channels.list),
+		name: name, charged: bytes, writes: writes, detached: len(b.detached), called: len(b.called), channels: len(b.channels.list),
 		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(), locks: b.locks.mark(),
 	})
 	return nil
@@ -539,7 +545,7 @@ func (b *txnBlock) returnTo(ctx context.Context, at int) {
 	b.portals.closeSince(to.portals + 1)
 	b.txn.RollbackTo(to.writes)
 	b.releaseUndoneStages(ctx)
-	b.detached = b.detached[:to.detached]
+	b.detached, b.called = b.detached[:to.detached], b.called[:to.called]
 	b.edits = slices.DeleteFunc(b.edits, func(e publicationEdit) bool { return e.position >= to.detached })
 	b.keepChannelActions(to.channels)
 	b.advisory.RollbackTo(to.advisory)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/fault"
@@ -18,55 +17,69 @@ import (
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
-	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/plpgsql"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/table"
 )
 
-// This file has the SQL of a bulk job (change/bulk.go): the check of its statement, and the running of its batches.
+// This file has the SQL of a bulk job (change/bulk.go): its beginning, and the running of its batches.
 
 const (
-	// A batch holds its rows' locks until it commits. So it grows only while it takes less than half of batchTime.
-	// It shrinks below minBatchRows only after an error.
+	// A batch holds its rows' locks until it commits. So it grows only while it holds them for less than half of
+	// batchTime, and takes less than maxBatchTime in all. It shrinks below minBatchRows only after an error.
 	minBatchRows, maxBatchRows = 128, 4096
-	batchTime                  = 40 * time.Millisecond
-	// batchLockTimeout ends a turn that waits for a lock, so that the job can say so.
+	batchTime, maxBatchTime    = 40 * time.Millisecond, 2 * time.Second
+	// batchLockTimeout ends a turn that waits for a lock, so that it frees its own and the job can say so.
+	// No routine's handler gets that error: see comesOfBatching.
 	batchLockTimeout = "1s"
 )
 
-// RunInBatches implements system.Session. The job begins with the commit, unless the call is in the client's own
-// statement and the transaction ends with that. It can then be awaited in the same statement.
-func (v *variables) RunInBatches(ctx context.Context, text string) (id change.JobID, err error) {
+// RunInBatches implements system.Session. The job is postponed: see called_jobs.go.
+func (v *variables) RunInBatches(ctx context.Context, text string) (change.JobID, error) {
 	s, b := v.session, v.block
-	if err := b.checkWritable("run_in_batches()"); err != nil {
+	if err := b.checkWritable("run_in_batches()"); err != nil && (b.readOnly || !b.hasBulkJob()) { // it may have several
 		return 0, err
 	}
-	if b.txn.WroteSince(table.Savepoint{}) { // the job would not see those changes, and might wait for their locks
+	if b.hasWritten() { // the job would not see those changes, and might wait for their locks
 		return 0, pgerr.New(pgerr.ActiveTransaction, "a bulk job cannot share a transaction with other changes").WithHint("Commit them first.")
 	}
 	if err := checkNothingShadowed(v.Schema(), v.Path()); err != nil {
 		return 0, err
 	}
 	job := &change.Statement{Text: text, User: v.user.Name, UserID: v.user.ID, Unverified: v.user.Unverified, Settings: s.settings.Portable(), Now: s.TransactionTime()}
-	runner, err := s.engine.openBulk(ctx, job)
+	if err := s.engine.Jobs.CheckBulk(job); err != nil {
+		return 0, err
+	}
+	target, footprint, err := s.engine.bindBulk(ctx, job)
 	if err != nil {
 		return 0, withoutPosition(err)
 	}
-	defer runner.Close()
-	target := modifyOf(runner.statement.plan.Plan).Scan.Table
-	submit := func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
-		return jobs.RunInBatches(ctx, job, target)
-	}
-	if b.kind == implicit && len(s.running) == 1 && s.running[0].last {
-		return submit(ctx, s.jobs().Detached())
-	}
-	err = b.postpone(ctx, schemaChange{jobs: s.jobs().Detached(), notices: s.notices, detach: true, submits: []submitFunc{submit}}, func(numbered change.JobID) error {
-		id = numbered
-		return nil
+	return b.callJob(ctx, true, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+		return jobs.RunInBatches(ctx, job, target, footprint)
 	})
-	return id, err
+}
+
+// bindBulk checks a new job's statement, and returns its table and what it uses.
+func (e *Engine) bindBulk(ctx context.Context, job *change.Statement) (*catalog.Table, change.Footprint, error) {
+	r, err := e.openBulk(ctx, &change.Turn{Statement: job})
+	if err != nil {
+		return nil, change.Footprint{}, err
+	}
+	defer r.Close()
+	schema, err := r.planner.schema(ctx)
+	if err == nil {
+		err = r.planner.replan(ctx, r.statement, schema) // the node may have a newer one by now
+	}
+	if err == nil {
+		err = checkBulk(r.statement.plan, false)
+	}
+	if err != nil {
+		return nil, change.Footprint{}, err
+	}
+	f := r.calls.batch
+	err = cmp.Or(f.noteStatement(schema, r.statement.plan), f.share(ctx, e.Jobs), f.check(schema))
+	return targetOf(r.statement.plan.Plan).Table, f.known, err
 }
 
 // checkNothingShadowed fails if a name that means a temporary object to the session would mean another to a job.
@@ -92,7 +105,8 @@ type bulkRunner struct {
 	now       time.Time
 }
 
-func (e *Engine) openBulk(ctx context.Context, job *change.Statement) (_ *bulkRunner, err error) {
+func (e *Engine) openBulk(ctx context.Context, turn *change.Turn) (_ *bulkRunner, err error) {
+	job := turn.Statement
 	r, params := &bulkRunner{now: job.Now}, map[string]string{
 		"user": job.User, "lock_timeout": batchLockTimeout, "default_transaction_isolation": "read committed", "default_transaction_read_only": "off",
 	}
@@ -101,6 +115,7 @@ func (e *Engine) openBulk(ctx context.Context, job *change.Statement) (_ *bulkRu
 	if r.Session, err = e.Connect(login, params, silentClient{}); err != nil {
 		return nil, err
 	}
+	r.calls.batch = newFootprinter(r.settings.Planner.Path, turn.Expiry != "", turn.Footprint)
 	if r.statement, err = r.describeBulk(ctx, job.Text); err != nil {
 		r.Close()
 		return nil, err
@@ -122,29 +137,26 @@ func (r *bulkRunner) describeBulk(ctx context.Context, text string) (*Statement,
 	if q.tree.GetUpdateStmt() == nil && q.tree.GetDeleteStmt() == nil {
 		return nil, errNoWrite
 	}
-	statement, err := r.describe(ctx, &query{text: q.text, tree: q.tree})
-	if err == nil && modifyOf(statement.plan.Plan) == nil {
-		statement, err = r.describe(ctx, &query{text: q.text, tree: withoutSemiJoins(q.tree)})
-	}
+	statement, err := r.describeRowByRow(ctx, q.text, q.tree)
 	if err != nil {
 		return nil, err
 	}
-	return statement, checkBulk(statement.plan.Plan)
+	if err := checkBulk(statement.plan, r.calls.batch.isExpiry); err != nil || len(statement.plan.Subplans) == 0 {
+		return statement, err
+	}
+	other, err := r.describeRowByRow(ctx, q.text, withCondition(q.tree, withLookups))
+	if err == nil && costOfSubqueries(other.plan.Plan, minBatchRows) < costOfSubqueries(statement.plan.Plan, minBatchRows) {
+		return other, nil
+	}
+	return statement, nil
 }
 
-// withoutSemiJoins returns an UPDATE or a DELETE whose condition the planner leaves to be tested for each row.
-func withoutSemiJoins(tree *pg.Node) *pg.Node {
-	tree = proto.CloneOf(tree)
-	var where **pg.Node
-	if update := tree.GetUpdateStmt(); update != nil {
-		where = &update.WhereClause
-	} else {
-		where = &tree.GetDeleteStmt().WhereClause
+func (r *bulkRunner) describeRowByRow(ctx context.Context, text string, tree *pg.Node) (*Statement, error) {
+	statement, err := r.describe(ctx, &query{text: text, tree: tree})
+	if err == nil && modifyOf(statement.plan.Plan) == nil {
+		return r.describe(ctx, &query{text: text, tree: withCondition(tree, withoutSemiJoins)})
 	}
-	if *where != nil {
-		*where = &pg.Node{Node: &pg.Node_CoalesceExpr{CoalesceExpr: &pg.CoalesceExpr{Args: []*pg.Node{*where, {Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}}}}}
-	}
-	return tree
+	return statement, err
 }
 
 // modifyOf returns nil unless a plan writes the rows of one scan.
@@ -153,34 +165,13 @@ func modifyOf(p *plan.Plan) *plan.Modify {
 	return modify
 }
 
-// checkBulk refuses a plan whose outcome would depend on where its batches end.
-func checkBulk(p *plan.Plan) error {
-	modify := modifyOf(p)
-	if modify == nil || p.Columns != nil || len(p.Parameters) > 0 {
-		return pgerr.Unsupported("WITH, FROM, USING, RETURNING or a parameter in a bulk job").WithHint("Read other tables with a subquery.")
-	}
-	t, uses := modify.Scan.Table, 0
-	for _, use := range p.Uses {
-		if use.Table != nil && use.Table.ID == t.ID {
-			uses++
-		}
-	}
-	if uses > 1 {
-		return pgerr.Unsupported("a subquery on the table that a bulk job writes").WithHint("Keep its result in another table first.")
-	}
-	if slices.ContainsFunc(modify.Set, func(set logical.Assignment) bool { return slices.Contains(t.Primary().Columns(), set.Slot) }) {
-		return pgerr.Unsupported("changing the primary key in a bulk job")
-	}
-	return nil
-}
-
 // runTurn runs a task's batches for a while.
 func (e *Engine) runTurn(ctx context.Context, turn *change.Turn) (result change.TurnResult, err error) {
 	result.Cursor, err = e.Tables.ReadCursor(ctx, &turn.Task)
 	if err != nil || result.Done {
 		return result, err
 	}
-	r, err := e.openBulk(ctx, turn.Statement)
+	r, err := e.openBulk(ctx, turn)
 	if err == nil {
 		defer r.Close()
 		r.calls.isExpiry = turn.Expiry != ""
@@ -188,9 +179,11 @@ func (e *Engine) runTurn(ctx context.Context, turn *change.Turn) (result change.
 	}
 	switch {
 	case err == nil, ctx.Err() != nil, contain.Panic(err) != nil:
-	case pgerr.Is(err, pgerr.LockNotAvailable) && !errors.Is(err, plpgsql.ErrRaised):
+	case err == errContends:
+		err = nil
+	case isBlocked(err):
 		result.Blocked, err = true, nil
-	case failsBulk(err):
+	case failsBulk(err), turn.Starved && pgerr.Is(err, pgerr.OutOfMemory):
 		result.Failure, err = pgerr.From(withoutPosition(err)), nil
 	}
 	return result, err
@@ -205,6 +198,19 @@ func failsBulk(err error) bool {
 	return !slices.Contains([]pgerr.Code{"08", "40", "53", "57", "58", "72"}, failure.Code[:2]) && failure.Code != pgerr.LockNotAvailable
 }
 
+func isBlocked(err error) bool {
+	return pgerr.Is(err, pgerr.LockNotAvailable) && !errors.Is(err, plpgsql.ErrRaised)
+}
+
+// comesOfBatching reports whether an error may be due to the job's lock timeout, to its other tasks or to the size of
+// a batch. The plain statement would not have had it, so a routine's handler that took it would skip work unawares.
+func comesOfBatching(err error) bool {
+	return !failsBulk(err) || pgerr.Is(err, pgerr.ProgramLimitExceeded)
+}
+
+// errContends ends a turn that must not have others beside it, and may have.
+var errContends = errors.New("sql: the job's batches must take turns")
+
 func (r *bulkRunner) runBatches(ctx context.Context, turn *change.Turn, result *change.TurnResult) error {
 	paced, most := r.engine.Backfill.NewPacedWorker(), maxBatchRows
 	if fault.On("bulk.small-batches") {
@@ -212,33 +218,35 @@ func (r *bulkRunner) runBatches(ctx context.Context, turn *change.Turn, result *
 	}
 	result.Limit = min(cmp.Or(turn.Limit, minBatchRows), most)
 	for end, waits := time.Now().Add(change.TurnLength), false; !result.Done && (waits || time.Now().Before(end)); {
-		batch, began := &table.Batch{Task: &turn.Task, From: result.Cursor, Limit: result.Limit, Waits: waits}, time.Now()
+		batch, began := &table.Batch{Task: &turn.Task, From: result.Cursor, Limit: result.Limit, Waits: waits, SkipsLocked: turn.SkipsLocked}, time.Now()
 		if waits {
 			batch.Limit = 1
 		}
-		bytes, err := r.runBatch(ctx, batch)
+		bytes, err := r.runBatch(ctx, batch, turn.Alone)
 		took := time.Since(began)
 		// One row of many may be what is too large, or what cannot be deleted.
-		mayPass := batch.Rows > 0 && (pgerr.Is(err, pgerr.ProgramLimitExceeded) || pgerr.Is(err, pgerr.OutOfMemory) || turn.Expiry != "" && failsBulk(err))
+		isTooLarge := pgerr.Is(err, pgerr.ProgramLimitExceeded) || pgerr.Is(err, pgerr.OutOfMemory)
+		isRefused := turn.Expiry != "" && (failsBulk(err) || turn.SkipsLocked && isBlocked(err) || turn.Starved && isTooLarge)
 		switch {
 		case err == nil:
-			result.Cursor, waits = batch.Committed(r.block.lastCommit), batch.Blocked
-			if took < batchTime/2 && batch.Rows >= batch.Limit || result.Limit < minBatchRows {
-				result.Limit = min(2*result.Limit, most)
-			} else if took > batchTime && !batch.Waits {
-				result.Limit = min(max(result.Limit/2, minBatchRows), most)
-			}
-		case !mayPass || errors.Is(err, table.ErrExpiryChanged):
+			result.Cursor, waits, turn.Starved = batch.Committed(r.block.lastCommit), batch.Blocked, false
+			result.Limit = min(nextLimit(result.Limit, batch, took), most)
+		case batch.Rows == 0 || !isTooLarge && !isRefused || errors.Is(err, table.ErrExpiryChanged):
 			return err
 		case batch.Rows > 1:
 			result.Limit, waits = max(batch.Rows/4, 1), false
-		case turn.Expiry == "" || !failsBulk(err):
+			if turn.Starved { // the turn must come to a verdict
+				end = time.Now().Add(change.TurnLength)
+			}
+		case !isRefused:
 			return err
 		default:
+			if waits = false; turn.Footprint != nil {
+				result.Refusal = pgerr.From(withoutPosition(err))
+			}
 			if result.Cursor, err = r.passOver(ctx, batch); err != nil {
 				return err
 			}
-			waits = false
 		}
 		if !batch.Waits {
 			paced.Account(ctx, pace.Use{CPU: took, Written: int64(bytes)}, turn.FullPace)
@@ -247,8 +255,23 @@ func (r *bulkRunner) runBatches(ctx context.Context, turn *change.Turn, result *
 	return nil
 }
 
+// nextLimit returns how many rows to take after a batch that has just committed.
+func nextLimit(limit int, batch *table.Batch, took time.Duration) int {
+	var held time.Duration
+	if !batch.LockedAt.IsZero() {
+		held = time.Since(batch.LockedAt)
+	}
+	switch {
+	case held < batchTime/2 && took < maxBatchTime/2 && batch.Rows >= batch.Limit, limit < minBatchRows:
+		return 2 * limit
+	case (held > batchTime || took > maxBatchTime) && !batch.Waits:
+		return max(limit/2, minBatchRows)
+	}
+	return limit
+}
+
 // runBatch runs and commits a batch, and returns about how many bytes it has written.
-func (r *bulkRunner) runBatch(ctx context.Context, batch *table.Batch) (bytes int, err error) {
+func (r *bulkRunner) runBatch(ctx context.Context, batch *table.Batch, isAlone bool) (bytes int, err error) {
 	var p Portal
 	defer func() {
 		p.close()
@@ -256,27 +279,41 @@ func (r *bulkRunner) runBatch(ctx context.Context, batch *table.Batch) (bytes in
 		r.variables.giveBack()
 		r.calls.used.forget()
 	}()
+	f := r.calls.batch
 	r.block.enter()
-	r.block.began, r.began, r.running = r.now, r.now, append(r.running[:0], &p)
+	r.block.began, r.began, r.running, f.batch = r.now, r.now, append(r.running[:0], &p), batch
 	p.bind(r.statement, nil, nil)
 	if err := r.openPortal(ctx, &p, true); err != nil {
 		return 0, err
 	}
-	if err := checkBulk(p.choice.Plan); err != nil {
+	if err := checkBulk(p.target.plan, f.isExpiry); err != nil {
 		return 0, err
 	}
-	if err := batch.Task.Check(modifyOf(p.choice.Plan).Scan.Table); err != nil {
+	if err := batch.Task.Check(targetOf(p.choice.Plan).Table); err != nil {
+		return 0, err
+	}
+	schema := p.run.Statement.Schema()
+	if err := cmp.Or(f.noteStatement(schema, p.target.plan), f.check(schema)); err != nil {
 		return 0, err
 	}
 	p.run.Statement.RunAs(batch)
-	changed, err := r.writeOpened(ctx, &p, false)
-	if err != nil {
-		return 0, err
-	}
-	if r.block.txn.HasDDL() {
+	changed, failure := r.writeOpened(ctx, &p, false)
+	if r.block.txn != nil && r.block.txn.HasDDL() {
 		return 0, pgerr.Unsupported("DDL in a bulk job")
 	}
+	// A batch that has failed counts too. It may have lost a deadlock with another task, or seen the job's own writes.
+	if err := cmp.Or(f.share(ctx, r.engine.Jobs), f.check(r.engine.Leases.Latest())); err != nil {
+		return 0, err
+	}
+	if f.isShared && !isAlone && f.known.Contends() {
+		return 0, errContends
+	} else if failure != nil {
+		return 0, failure
+	}
 	batch.To.Changed += changed
+	if changed == 0 && f.isShared && r.block.hasWritten() {
+		batch.To.Indirect++
+	}
 	bytes, _ = r.block.txn.Payload()
 	fault.Reach("bulk.committing")
 	return bytes, r.block.commit(ctx)

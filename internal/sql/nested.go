@@ -85,6 +85,8 @@ func (s routineHost) mayHandle(err error) bool {
 	switch {
 	case errors.Is(err, plpgsql.ErrRaised):
 		return true
+	case s.calls.batch != nil && comesOfBatching(err):
+		return false
 	case pgerr.Is(err, pgerr.SerializationFailure):
 		// Any other comes where PostgreSQL would wait and succeed, so a handler for OTHERS would skip work unawares.
 		return isolationLevel(s.block.isolation) != txn.ReadCommitted && table.IsConcurrentUpdate(err)
@@ -135,6 +137,7 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 		return s.runNested(env.Context, statement, args, visit)
 	}
 	// A mere expression needs neither a snapshot nor the time.
+	s.calls.batch.noteNested(s.Session, s.engine.Leases.Latest(), statement.plan)
 	defer env.ReleaseTo(env.Held())
 	env.Params, env.Zone = args, s.Location()
 	value, err := datum.Null, s.checkExecute(s.engine.Leases.Latest(), statement.plan.Routines...)

@@ -56,6 +56,9 @@ func (s *Session) admitRoutines(p *Portal, planned *plan.Plan, schema *catalog.S
 	if s.calls.env == nil && !runsRoutines {
 		return nil
 	}
+	if s.calls.env != nil {
+		s.calls.batch.noteNested(s, schema, p.target.plan)
+	}
 	return s.calls.used.addPlan(schema, planned)
 }
 

@@ -43,6 +43,7 @@ type callStack struct {
 	noticed    bool      // one has sent the client a notice, so that its statement cannot be retried unseen
 	cursors    int       // counts those that have been given names
 	used       sightings
+	batch      *footprinter // nil unless the session runs a bulk job's batches
 	role       plpgsql.Role // of the innermost statement that one is running
 }
 

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/querystats"
@@ -38,9 +39,10 @@ type Session struct {
 	large      largeReservation
 	tally      querystats.Tally
 	calls      callStack
-	running    []*Portal     // the client's, and then those of the routines that it has called
-	began      time.Time     // see statementTime
-	spent      time.Duration // on the next statement, by earlier calls: see statementTimer
+	running    []*Portal      // the client's, and then those of the routines that it has called
+	begun      []change.JobID // the jobs that the client's statement has begun before its commit: see called_jobs.go
+	began      time.Time      // see statementTime
+	spent      time.Duration  // on the next statement, by earlier calls: see statementTimer
 
 	internal     bool            // see Login
 	countsAs     uint32          // the role under which its statements are recorded

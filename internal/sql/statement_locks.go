@@ -24,6 +24,8 @@ type statementLocks struct {
 	runsRoutines bool
 	// copied has the functions in the checks and indexes that it computes. Its user must be allowed to call them.
 	copied []*catalog.Table
+	// actions has what its foreign keys may write.
+	actions []keyAction
 }
 
 func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLocks) {
@@ -49,6 +51,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 		}
 	}
 	w.narrowLocks()
+	needs.actions = w.followed
 	needs.oneRow = len(p.Uses) == 1 && len(w.followed) == 0 && writesOneRow(p.Root)
 	needs.readsUnseen = runs && (readsSequence || needs.runsRoutines)
 	return needs
@@ -99,6 +102,7 @@ type writeWalk struct {
 }
 
 type keyAction struct {
+	child    *catalog.Table
 	key      *catalog.ForeignKey
 	onDelete bool
 }
@@ -149,7 +153,7 @@ func (w *writeWalk) narrowLocks() {
 func (w *writeWalk) act(r catalog.Reference, action catalog.Action, onDelete bool) {
 	if action == catalog.NoAction || action == catalog.Restrict {
 		w.add(r.Child.ID, tablelock.RowShare)
-	} else if step := (keyAction{r.ForeignKey, onDelete}); !slices.Contains(w.followed, step) {
+	} else if step := (keyAction{r.Child, r.ForeignKey, onDelete}); !slices.Contains(w.followed, step) {
 		w.followed = append(w.followed, step)
 		if onDelete && action == catalog.Cascade {
 			w.write(r.Child, false, true, nil)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
@@ -38,11 +39,17 @@ type Batch struct {
 	// Waits says that it takes one row, and waits for that row's lock. Any other batch ends before a locked row, so that it
 	// keeps no client waiting while it waits itself.
 	Waits bool
+	// SkipsLocked says that it passes over a locked row, which then counts as Refused.
+	SkipsLocked bool
 
 	// The scan sets these.
 	To      Cursor
 	Rows    int  // that it has given the statement
 	Blocked bool // it has ended before a locked row
+	// LockedAt is when it began to lock its rows. It is zero if it has chosen none.
+	LockedAt time.Time
+	// Exhausted says that the statement has written all its rows. What follows is actions and AFTER triggers.
+	Exhausted bool
 
 	skipped [][]byte // the keys whose locks it has not got
 }
@@ -55,16 +62,6 @@ func (s *Statement) RunAs(b *Batch) {
 
 // IsBatch reports whether RunAs has been called.
 func (s *Statement) IsBatch() bool { return s.batch != nil }
-
-// seesBatchOf reports whether s is in a function that should see a table as it was before the job, and would see earlier batches.
-func (s *Statement) seesBatchOf(table *catalog.Table) bool {
-	for caller := s.seesAs; caller != nil; caller = caller.seesAs {
-		if caller.batch != nil {
-			return caller.batch.Task.Primary == table.Primary().ID
-		}
-	}
-	return false
-}
 
 // noteSkipped follows SKIP LOCKED. b may be nil.
 func (b *Batch) noteSkipped(key []byte) {
@@ -105,6 +102,7 @@ func (c *batchSource) next(ctx context.Context, limit int) (_ []txn.Entry, err e
 			return nil, err
 		}
 	}
+	c.statement.batch.Exhausted = len(c.rows) == 0
 	return take(&c.rows, limit), nil
 }
 
@@ -157,13 +155,18 @@ func (c *batchSource) lock(ctx context.Context, rows []txn.Entry) ([]txn.Entry, 
 	if !b.Waits {
 		l.how.Wait = txn.SkipLocked
 	}
+	b.LockedAt = time.Now()
 	locked, err := l.lockRows(ctx, slices.Clone(rows), &c.wide)
 	if err != nil {
 		return nil, err
 	}
 	for _, key := range b.skipped { // a row that has moved has another key by now, and is passed over anyway
 		if at, found := slices.BinarySearchFunc(rows, key, func(e txn.Entry, key []byte) int { return bytes.Compare(e.Key, key) }); found && at < len(locked) {
-			locked, b.Blocked = locked[:at], true
+			if b.SkipsLocked {
+				b.To.Refused++
+			} else {
+				locked, b.Blocked = locked[:at], true
+			}
 		}
 	}
 	if left := len(rows) - len(locked); left > 0 { // the count leaves out the rows in between that the condition has rejected

@@ -174,9 +174,6 @@ func (n *nesting) made(position int) bool {
 // checkNested refuses a read that could miss rows because of another statement.
 func (s *Statement) checkNested(table *catalog.Table) error {
 	n := &s.txn.nesting
-	if s.txn.batch != nil && s.seesBatchOf(table) {
-		return pgerr.Unsupported("a function that reads the table which a bulk job writes").WithHint("Keep its result in another table first.")
-	}
 	if s.seesAs != nil && s.seesAs.schema != s.schema {
 		if known := s.seesAs.schema.TableByID(table.ID); known == nil || known.Primary().ID != table.Primary().ID {
 			return catalog.ErrConflict(table.Name)

@@ -42,11 +42,14 @@ func (c Cursor) Version() base.Timestamp { return c.version }
 // Counts are of the rows that a job has come past, of those that it has changed, and of those that it could not.
 type Counts struct {
 	Passed, Changed, Refused int64 `json:",omitzero"`
+	// Indirect counts the batches that changed none of their rows, but whose routines wrote others. It is set only since wire.V8.
+	Indirect int64 `json:",omitzero"`
 }
 
 // Add adds other counts.
 func (c *Counts) Add(other Counts) {
 	c.Passed, c.Changed, c.Refused = c.Passed+other.Passed, c.Changed+other.Changed, c.Refused+other.Refused
+	c.Indirect += other.Indirect
 }
 
 // cursorKey lies on the shard that has the task's first hash, so that a batch without index entries commits in one phase.

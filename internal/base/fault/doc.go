@@ -83,6 +83,7 @@
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.spill-early: Its transactions count as half full at five rows, and its loads commit 16 rows at a time.
 //   - bulk.small-batches: A batch of a bulk job takes at most four rows.
+//   - bulk.impatient: A bulk job gives up after two turns that lack memory.
 //   - table.confirm-first: Its writes have the time confirmed before their first call, as under format version 6.
 //   - table.keep-rows: Its blocks hand no row on before their prepares.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
@@ -195,6 +196,7 @@
 //   - shard.before-prepare: A call has arrived.
 //   - shard.after-prepare: A call's prepare results are committed, and not yet sent.
 //   - shard.shared: A replica applies a commit that it shares with other shards.
+//   - store.committing: A replica is about to store what it has applied.
 //   - store.discarding: The store is about to delete a shard's part of a dropped index.
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a

@@ -121,6 +121,7 @@ const (
 	CannotConnectNow            Code = "57P03"
 	IdleSessionTimeout          Code = "57P05"
 	SnapshotTooOld              Code = "72000"
+	PartlyDone                  Code = "LL001" // our own: a job that the statement began has had effects, which stay
 	RaiseException              Code = "P0001"
 	NoDataFound                 Code = "P0002"
 	TooManyRows                 Code = "P0003"

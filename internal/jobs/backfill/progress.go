@@ -27,6 +27,8 @@ type Progress struct {
 	WaitingFor          string // a shard whose task is delayed, and why
 	// Task is what the shards are doing, and Shards has a ShardProgress for each.
 	Task, Shards string `json:",omitempty"`
+	// RowsChanged is a bulk job's, whose RowsDone are those that it has read.
+	RowsChanged int64 `json:",omitzero"`
 }
 
 // A progressMeter turns the nodes' counters into Progress. The counters count repeated work twice,

@@ -411,7 +411,7 @@ func (r *run) fill(ctx context.Context, j job) error {
 	for _, shard := range layout.Live() {
 		turns = append(turns, Turn{Task: table.Task{Hashes: layout.Range(shard)}, Fill: &fillTurn{Table: t.ID, Version: j.Version, LockTimeout: j.LockTimeout}})
 	}
-	err = r.runTasks(ctx, "setting defaults", turns, make([]int64, len(turns)))
+	err = r.runTasks(ctx, "setting defaults", turns, make([]table.Counts, len(turns)))
 	if failure, ok := errors.AsType[taskFailure](err); ok {
 		return r.fail(ctx, failure.cause)
 	} else if err != nil {

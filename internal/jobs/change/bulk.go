@@ -1,11 +1,13 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +30,7 @@ import (
 //  3. It ends the cursors, after which no batch commits, and records their counts.
 //  4. It deletes them.
 //
-// Nothing is rolled back. A job that has failed says how many rows it has changed.
+// Nothing is rolled back. A job has the result of its plain statement (footprint.go), or fails and says how many rows it has changed.
 
 // maxStatementBytes bounds a Statement, which each turn carries.
 const maxStatementBytes = 128 << 10
@@ -51,6 +53,7 @@ type bulkState struct {
 	Firsts    []uint64       `json:",omitzero"` // the first hash of each task, in order
 	CursorsAt base.Timestamp `json:",omitzero"`
 	Counts    *table.Counts  `json:",omitzero"` // once the cursors have ended
+	Footprint *Footprint     `json:",omitzero"` // for as long as Bulk; since wire.V8
 }
 
 // A bulkJob runs an UPDATE or a DELETE.
@@ -104,7 +107,10 @@ func (bulkJob) steerable() bool     { return true }
 func (bulkJob) reachFaultPoint()    { fault.Reach("change.bulk") }
 
 func (j bulkJob) describe(r *Report, p backfill.Progress) {
-	r.Pace = j.pace()
+	r.Pace, r.RowsChanged = j.pace(), &p.RowsChanged
+	if j.Counts != nil {
+		r.RowsChanged = &j.Counts.Changed
+	}
 	switch {
 	case j.Counts != nil && j.Error == nil:
 		r.RowsDone, r.RowsTotal = j.Counts.Passed, j.Counts.Passed
@@ -116,17 +122,25 @@ func (j bulkJob) describe(r *Report, p backfill.Progress) {
 }
 
 // RunInBatches begins a bulk job, whose statement writes a table.
-func (js *Jobs) RunInBatches(ctx context.Context, statement *Statement, t *catalog.Table) (JobID, error) {
-	return js.recordBulk(ctx, statement, t, "")
+func (js *Jobs) RunInBatches(ctx context.Context, statement *Statement, t *catalog.Table, known Footprint) (JobID, error) {
+	return js.recordBulk(ctx, statement, t, known, "")
 }
 
-func (js *Jobs) recordBulk(ctx context.Context, statement *Statement, t *catalog.Table, expiry string) (JobID, error) {
+// CheckBulk returns the error for which no bulk job could have a statement, if any.
+func (js *Jobs) CheckBulk(statement *Statement) error {
 	if js.Plane.Version() < wire.V7 {
-		return 0, pgerr.Unsupported("a bulk job, before every node is upgraded,")
+		return pgerr.Unsupported("a bulk job, before every node is upgraded,")
 	}
 	if len(encode(statement)) > maxStatementBytes {
-		return 0, pgerr.New(pgerr.ProgramLimitExceeded, "the statement of a bulk job can take at most %d KB, with the session's settings", maxStatementBytes>>10).
+		return pgerr.New(pgerr.ProgramLimitExceeded, "the statement of a bulk job can take at most %d KB, with the session's settings", maxStatementBytes>>10).
 			WithHint("Put a long list of values in a table.")
+	}
+	return nil
+}
+
+func (js *Jobs) recordBulk(ctx context.Context, statement *Statement, t *catalog.Table, known Footprint, expiry string) (JobID, error) {
+	if err := js.CheckBulk(statement); err != nil {
+		return 0, err
 	}
 	rows, err := js.Router.Route(ctx, t, catalog.EmptyIndex(base.IndexID(t.ID)), func(*pgerr.Error) {}) // for its estimate
 	if err != nil {
@@ -134,6 +148,9 @@ func (js *Jobs) recordBulk(ctx context.Context, statement *Statement, t *catalog
 	}
 	j := newJob(bulk, statement.Text)
 	j.Table, j.Rows, j.Bulk, j.Primary, j.Expiry = t.ID, rows, statement, t.Primary().ID, expiry
+	if js.Plane.Version() >= wire.V8 {
+		j.Footprint = &known
+	}
 	layout := js.Txns.Layout()
 	for _, id := range layout.Live() {
 		j.Firsts = append(j.Firsts, layout.Range(id).First)
@@ -188,14 +205,14 @@ func (r *run) makeCursors(ctx context.Context, j job) error {
 }
 
 func (r *run) runBulk(ctx context.Context, j job) error {
-	turns, passed := make([]Turn, len(j.Firsts)), make([]int64, len(j.Firsts))
+	turns, counts := make([]Turn, len(j.Firsts)), make([]table.Counts, len(j.Firsts))
 	err := onTasks(ctx, j, func(ctx context.Context, i int, t *table.Task) error {
 		c, err := r.Tables.ReadCursor(ctx, t)
-		turns[i], passed[i] = Turn{Task: *t, Statement: j.Bulk}, c.Passed
+		turns[i], counts[i] = Turn{Task: *t, Statement: j.Bulk}, c.Counts
 		return err
 	})
 	if err == nil {
-		err = r.runTasks(ctx, "changing rows", turns, passed)
+		err = r.runTasks(ctx, "changing rows", turns, counts)
 	}
 	if failure, ok := errors.AsType[taskFailure](err); ok {
 		return r.retryWithLatest(ctx, func(j job) error {
@@ -211,7 +228,7 @@ func (r *run) runBulk(ctx context.Context, j job) error {
 
 func (r *run) endCursors(ctx context.Context, j job) error {
 	var mu sync.Mutex
-	j.Counts, j.Bulk = new(table.Counts), nil
+	j.Counts, j.Bulk, j.Footprint = new(table.Counts), nil, nil
 	err := onTasks(ctx, j, func(ctx context.Context, _ int, t *table.Task) error {
 		counts, err := r.Tables.EndCursor(ctx, t)
 		mu.Lock()
@@ -226,10 +243,34 @@ func (r *run) endCursors(ctx context.Context, j job) error {
 	if j.Counts.Refused > 0 {
 		j.Profile += fmt.Sprintf(", %d could not be deleted", j.Counts.Refused)
 	}
+	if j.Error == nil && j.Counts.Refused > 0 && j.Counts.Changed == 0 {
+		cause := cmp.Or(r.refusal.Load(), pgerr.New(pgerr.NotInPrerequisiteState, "they are locked, or an error protects them"))
+		j.Error = pgerr.New(pgerr.NotInPrerequisiteState, "none of the %d expired rows could be deleted", j.Counts.Refused).WithDetail("%s", cause.Message)
+	}
 	if j.Error != nil {
-		j.Error = j.Error.WithHint("The job has changed %d rows, and those stay changed.", j.Counts.Changed)
+		j.Error = j.Error.WithHint("%s", strings.TrimSpace(DescribeChanged(j.Counts.Changed)+" "+j.Error.Hint))
 	}
 	return r.save(ctx, j)
+}
+
+// DescribeChanged says what a bulk job leaves behind.
+func DescribeChanged(rows int64) string {
+	return fmt.Sprintf("The job has changed %d rows, and those stay changed.", rows)
+}
+
+// Stop cancels a job that a failed statement has begun, and waits for its end. It returns a sentence on what the job has
+// done, or "" if that is certainly nothing.
+func (js *Jobs) Stop(ctx context.Context, id JobID) (effects string) {
+	_ = js.Abandon(ctx, id, pgerr.New(pgerr.QueryCanceled, "")) // the record says more
+	switch j, err := js.load(ctx, id); {
+	case err != nil || !j.ended():
+		return fmt.Sprintf("job %d may have done a part of its work, and may still be running", id)
+	case j.Counts == nil:
+		return fmt.Sprintf("job %d has ended as %s, and what it has done stays", id, j.status())
+	case j.Counts.Changed+j.Counts.Indirect > 0:
+		return fmt.Sprintf("job %d has changed %d rows, and has ended as %s", id, j.Counts.Changed, j.status())
+	}
+	return ""
 }
 
 func (r *run) deleteCursors(ctx context.Context, j job) error {

@@ -4,23 +4,45 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/schema/catalog"
 )
 
 // Rows expire through bulk jobs, which the owner begins: one as soon as it learns of a table's policy, and then one in
 // each interval. It remembers the last only in memory, so a new owner begins one early. Such a job runs as the table's
-// owner, since it may fire that user's triggers. It passes over a row that cannot be deleted.
+// owner, since it may fire that user's triggers. It passes over a row that cannot be deleted, or that stays locked.
 
 // maxExpiryJobs leaves the queue of jobs to the clients.
 const maxExpiryJobs = 8
 
+// maxExpiryPatience bounds how long a task waits for locked rows, in all. It then leaves them to the next job.
+const maxExpiryPatience = time.Minute
+
+// patienceOfExpiry is shorter if the job would otherwise keep the next one waiting.
+func (r *run) patienceOfExpiry() time.Duration {
+	if t := r.Leases.Latest().TableByID(r.current().Table); t != nil && t.Expiry != nil {
+		return min(t.Expiry.Period(), maxExpiryPatience)
+	}
+	return maxExpiryPatience
+}
+
 // An expiryRun is the last job that an owner has begun for a table.
 type expiryRun struct {
 	condition string
+	primary   base.IndexID // a rewrite ends the job
 	began     time.Time
+}
+
+// dueAt returns when a table's next job is due, which is the zero time if the last was for another policy or other rows.
+func (last expiryRun) dueAt(t *catalog.Table) time.Time {
+	if last.condition != t.ExpiredCondition() || last.primary != t.Primary().ID {
+		return time.Time{}
+	}
+	return last.began.Add(t.Expiry.Period())
 }
 
 // expireRows begins the jobs that are due, until ctx ends.
@@ -38,12 +60,11 @@ func (o *owner) expireRows(ctx context.Context) {
 			last = kept
 		}
 		running := o.expiring()
-		for _, t := range tables {
-			run := expiryRun{t.ExpiredCondition(), time.Now()}
-			isDue := last[t.ID].condition != run.condition || time.Since(last[t.ID].began) >= t.Expiry.Period()
-			if !isDue || running[t.ID] || len(running) >= maxExpiryJobs {
+		for _, t := range longestDueFirst(tables, last, time.Now()) {
+			if running[t.ID] || len(running) >= maxExpiryJobs {
 				continue
 			}
+			run := expiryRun{t.ExpiredCondition(), t.Primary().ID, time.Now()}
 			if err := o.beginExpiry(ctx, schema, t); err != nil {
 				slog.Warn("could not begin to delete expired rows yet", "table", t.Name, "error", err)
 				continue
@@ -51,6 +72,18 @@ func (o *owner) expireRows(ctx context.Context) {
 			last[t.ID], running[t.ID] = run, true
 		}
 	}
+}
+
+// longestDueFirst returns the tables whose job is due. In a fixed order, the first few could take all places for ever.
+func longestDueFirst(tables []*catalog.Table, last map[catalog.TableID]expiryRun, now time.Time) (due []*catalog.Table) {
+	since := map[*catalog.Table]time.Time{}
+	for _, t := range tables {
+		if at := last[t.ID].dueAt(t); !at.After(now) {
+			due, since[t] = append(due, t), at
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *catalog.Table) int { return since[a].Compare(since[b]) })
+	return due
 }
 
 // expiring returns the tables whose expired rows a job is deleting.
@@ -78,6 +111,6 @@ func (o *owner) beginExpiry(ctx context.Context, schema *catalog.Schema, t *cata
 		Text: fmt.Sprintf("DELETE FROM %s WHERE %s", schema.Qualified(t.FullName()), condition),
 		User: role.Name, UserID: role.ID, Now: o.Clock.RecentTimeline(ctx).TimeAt(now.Earliest),
 		Settings: map[string]string{"database": schema.HomeOf(t).Database, "timezone": "UTC"},
-	}, t, condition)
+	}, t, Footprint{}, condition)
 	return err
 }

@@ -26,6 +26,7 @@ type Report struct {
 	IndexState            string
 	Phase                 string  // as in pg_stat_progress_create_index
 	RowsDone, RowsTotal   int64   // a split counts shards
+	RowsChanged           *int64  // by a bulk job, whose RowsDone are those that it has read
 	SecondsLeft           float64 // negative if unknown
 	WaitingFor            string
 	Error                 *pgerr.Error

@@ -100,15 +100,20 @@ func (j splitJob) describe(r *Report, p backfill.Progress) {
 
 func (splitJob) reachFaultPoint() { fault.Reach("change.split") }
 
-// SplitShards begins a job that raises the number of shards.
-func (js *Jobs) SplitShards(ctx context.Context, to int) (JobID, error) {
+// CheckSplit returns the error for which the number of shards cannot be raised to another, if any.
+func (js *Jobs) CheckSplit(ctx context.Context, to int) error {
 	_ = js.Placement.Refresh(ctx) // With a stale map, a job that has nothing to do is accepted instead of refused.
 	switch now := len(js.Placement.Layout().Live()); {
 	case to < now:
-		return 0, pgerr.New(pgerr.InvalidParameterValue, "the cluster has %d shards, and their number cannot be lowered to %d", now, to)
+		return pgerr.New(pgerr.InvalidParameterValue, "the cluster has %d shards, and their number cannot be lowered to %d", now, to)
 	case to > placement.MaxShards:
-		return 0, pgerr.New(pgerr.InvalidParameterValue, "a cluster can have at most %d shards", placement.MaxShards)
+		return pgerr.New(pgerr.InvalidParameterValue, "a cluster can have at most %d shards", placement.MaxShards)
 	}
+	return nil
+}
+
+// SplitShards begins a job that raises the number of shards to one that CheckSplit has accepted.
+func (js *Jobs) SplitShards(ctx context.Context, to int) (JobID, error) {
 	return js.record(ctx, newSplit(fmt.Sprintf("SELECT ledgerline.split_shards(%d)", to), splitState{SplitTo: to}))
 }
 

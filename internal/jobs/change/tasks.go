@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
@@ -33,6 +36,8 @@ const (
 	TurnLength = 300 * time.Millisecond
 	// turnsPerNode is how many of one job's turns a node runs at once.
 	turnsPerNode = 4
+	// A task that has lacked memory in so many turns on end, over about ten seconds, needs more than a node has.
+	maxStarvedTurns = 24
 )
 
 // A Turn asks a node to go on with a task, which is either a bulk job's or a fill's.
@@ -43,6 +48,12 @@ type Turn struct {
 	// Limit is how many rows the next batch is to take, or 0 at first.
 	Limit int       `json:",omitzero"`
 	Fill  *fillTurn `json:",omitzero"`
+
+	// These are set only since wire.V8.
+	Footprint   *Footprint `json:",omitzero"` // the job's
+	Alone       bool       `json:",omitzero"` // no other turn of the job runs beside it
+	Starved     bool       `json:",omitzero"` // a lack of memory now counts as a fault of the next row
+	SkipsLocked bool       `json:",omitzero"` // it is an expiry's, and has waited long enough for locks
 }
 
 // A fillTurn gives rows their volatile defaults. That can be repeated, so only the owner remembers how far it has come.
@@ -59,6 +70,7 @@ type TurnResult struct {
 	Limit   int          `json:",omitzero"`
 	Blocked bool         `json:",omitzero"` // it has been waiting for a locked row
 	Failure *pgerr.Error `json:",omitzero"` // of the job
+	Refusal *pgerr.Error `json:",omitzero"` // why an expiry has passed over a row; since wire.V8
 }
 
 // A turnMessage is a Turn or a TurnResult in JSON, as the job's record has most of their fields.
@@ -121,31 +133,51 @@ func (f taskFailure) Error() string { return f.cause.Error() }
 type taskRunner struct {
 	*run
 	count func(rows int) error // see countRows
+	turns *semaphore.Weighted  // of which a turn takes one, or all if it runs alone
 
 	mu      sync.Mutex
 	slots   map[base.NodeID]chan struct{}
 	delayed map[hashspace.Range]string // why
 }
 
-// runTasks runs tasks until all are done, or returns a taskFailure. passed has how many rows each has come past already.
-func (r *run) runTasks(ctx context.Context, phase string, turns []Turn, passed []int64) error {
+// runTasks runs tasks until all are done, or returns a taskFailure. counts has what each has done already.
+func (r *run) runTasks(ctx context.Context, phase string, turns []Turn, counts []table.Counts) error {
 	group, ctx := contain.WithContext(ctx)
-	var done int64
-	for _, rows := range passed {
-		done += rows
+	var done table.Counts
+	for _, c := range counts {
+		done.Add(c)
 	}
-	t := &taskRunner{run: r, count: r.countRows(ctx, phase, done), slots: map[base.NodeID]chan struct{}{}, delayed: map[hashspace.Range]string{}}
+	t := &taskRunner{
+		run: r, count: r.countRows(ctx, phase, done.Passed), turns: semaphore.NewWeighted(math.MaxInt32),
+		slots: map[base.NodeID]chan struct{}{}, delayed: map[hashspace.Range]string{},
+	}
+	t.countChanged(done.Changed)
 	r.waiting.set(t.delays)
 	defer r.waiting.set(nil)
 	for i, turn := range turns {
-		group.Go(func() error { return t.runTask(ctx, turn, passed[i]) })
+		group.Go(func() error { return t.runTask(ctx, turn, counts[i]) })
 	}
 	return group.Wait()
 }
 
-func (t *taskRunner) runTask(ctx context.Context, turn Turn, passed int64) error {
-	for failures := 0; ; {
+func (t *taskRunner) runTask(ctx context.Context, turn Turn, done table.Counts) error {
+	var blocked time.Duration
+	for failures, starved := 0, 0; ; {
+		began := time.Now()
 		result, err := t.takeTurn(ctx, &turn, failures)
+		if starved++; !pgerr.Is(err, pgerr.OutOfMemory) {
+			starved = 0
+		}
+		if result.Blocked {
+			blocked += time.Since(began)
+		}
+		if turn.Footprint != nil {
+			turn.Starved = starved >= maxStarvedTurns || starved >= 2 && fault.On("bulk.impatient")
+			turn.SkipsLocked = turn.Expiry != "" && blocked >= t.patienceOfExpiry()
+		}
+		if result.Refusal != nil {
+			t.refusal.Store(result.Refusal)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -163,15 +195,22 @@ func (t *taskRunner) runTask(ctx context.Context, turn Turn, passed int64) error
 		default:
 			t.noteDelay(turn.Hashes, "")
 		}
-		if err := t.count(int(max(result.Passed-passed, 0))); err != nil || result.Done {
+		t.countChanged(max(result.Changed-done.Changed, 0))
+		if err := t.count(int(max(result.Passed-done.Passed, 0))); err != nil || result.Done {
 			return err
 		}
-		failures, passed, turn.Limit = 0, max(passed, result.Passed), result.Limit
+		failures, done.Passed, done.Changed, turn.Limit = 0, max(done.Passed, result.Passed), max(done.Changed, result.Changed), result.Limit
 		if turn.Fill != nil {
 			next := *turn.Fill
 			next.From, turn.Fill = result.Cursor, &next
 		}
 	}
+}
+
+func (t *taskRunner) countChanged(rows int64) {
+	t.run.mu.Lock()
+	defer t.run.mu.Unlock()
+	t.built.RowsChanged += rows
 }
 
 // takeTurn asks the preferred leader of the task's first shard, and after failures its other replicas.
@@ -187,10 +226,19 @@ func (t *taskRunner) takeTurn(ctx context.Context, turn *Turn, failures int) (re
 	case <-ctx.Done():
 		return result, context.Cause(ctx)
 	}
+	weight := int64(1)
+	if turn.Alone = t.current().Footprint.Contends(); turn.Alone {
+		weight = math.MaxInt32
+	}
+	if err := t.turns.Acquire(ctx, weight); err != nil {
+		return result, err
+	}
+	defer t.turns.Release(weight)
 	if err := t.count(0); err != nil { // which waits while the job is paused
 		return result, err
 	}
-	turn.FullPace = t.current().FullPace
+	j := t.current()
+	turn.FullPace, turn.Footprint = j.FullPace, j.Footprint
 	reply, err := turnMethod.Call(ctx, t.Transport, node, &turnMessage{encode(turn)})
 	if err != nil {
 		return result, err

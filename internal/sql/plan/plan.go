@@ -81,6 +81,8 @@ type Plan struct {
 	MayShowSnapshot bool
 	// HasEffects is set if it writes, or calls a volatile function.
 	HasEffects bool
+	// DrawsOnce is set if a volatile subquery runs once for the whole statement, and not for each row.
+	DrawsOnce bool
 	// Offline is set if a table is being truncated or dropped. The plan must not run.
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.
@@ -320,6 +322,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	p.keepsSettings, p.plan.MayShowSnapshot = !described.MaySet, described.ShowsSnapshot
 	for _, sub := range builder.Subqueries {
 		p.plan.MayShowSnapshot = p.plan.MayShowSnapshot || sub.NeedsTime
+		p.plan.DrawsOnce = p.plan.DrawsOnce || sub.HasEffects && len(sub.Free) == 0 && logical.IsUnsteady(sub.Node, builder.Subqueries)
 		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
 	}

@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"strings"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
@@ -17,7 +18,8 @@ func (c Cluster) jobsView() *plan.Source {
 	return &plan.Source{
 		Name: "ledgerline.jobs",
 		Columns: columns(`id bigint, statement text, index_name text, status text, index_state text, rows_done bigint,
-			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz, profile text, pace text`),
+			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz, profile text, pace text,
+			rows_changed bigint`),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			jobs, err := c.Jobs.List(env.Context)
 			onWall := c.wallClock(env)
@@ -28,8 +30,9 @@ func (c Cluster) jobsView() *plan.Source {
 				}
 				rows = append(rows, row{
 					integer(job.ID), text(job.Statement), orNull(schemaOf(env).Label(sessionOf(env).Path(), catalog.Name{Namespace: job.Namespace, Local: job.IndexName}), text), text(job.Status), orNull(job.IndexState, text),
-					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, errorText),
+					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, func(*pgerr.Error) datum.Datum { return errorText(job) }),
 					orNull(job.StartedAt, onWall), orNull(job.FinishedAt, onWall), orNull(job.Profile, text), orNull(job.Pace, text),
+					orNull(job.RowsChanged, func(rows *int64) datum.Datum { return integer(*rows) }),
 				})
 			}
 			return rows, err
@@ -57,10 +60,14 @@ func (c Cluster) jobShardsView() *plan.Source {
 	}
 }
 
-func errorText(err *pgerr.Error) datum.Datum {
+func errorText(job change.Report) datum.Datum {
+	err := job.Error
 	message := err.Message + " (SQLSTATE " + string(err.Code) + ")"
 	if err.Detail != "" {
 		message += ": " + err.Detail
+	}
+	if job.RowsChanged != nil && job.FinishedAt != 0 {
+		message = strings.TrimSuffix(message, ".") + ". " + change.DescribeChanged(*job.RowsChanged)
 	}
 	return text(message)
 }
@@ -92,12 +99,22 @@ func (c Cluster) progressView() *plan.Source {
 
 func jobID(arg datum.Datum) change.JobID { return change.JobID(arg.Int()) }
 
+// jobOf returns the job in a call's first argument. It begins that job, if the transaction has postponed it.
+func jobOf(env *expr.Env, args expr.Args) (change.JobID, error) {
+	id := jobID(args.At(0))
+	return id, sessionOf(env).BeginJob(env.Context, id)
+}
+
 // jobFunctions returns the functions that act on a job. Each fails if it cannot;
 // wait_job fails as the job's statement would have, had it not been detached.
 func (c Cluster) jobFunctions() []*expr.Func {
 	onJob := func(name string, do func(context.Context, change.JobID) error) *expr.Func {
 		return volatileFunction("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return datum.NewBool(true), do(env.Context, jobID(args.At(0)))
+			id, err := jobOf(env, args)
+			if err != nil {
+				return datum.Null, err
+			}
+			return datum.NewBool(true), do(env.Context, id)
 		}, datum.Int8)
 	}
 	return []*expr.Func{
@@ -105,13 +122,16 @@ func (c Cluster) jobFunctions() []*expr.Func {
 		onJob("resume_job", c.Jobs.Resume),
 		onJob("cancel_job", c.Jobs.Cancel),
 		volatileFunction("ledgerline.wait_job", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			id := jobID(args.At(0))
+			id, err := jobOf(env, args)
+			if err != nil {
+				return datum.Null, err
+			}
 			return text("done"), sessionOf(env).AdvisoryLocks().WaitForJob(env.Context,
 				func(ctx context.Context) error { return c.Jobs.Wait(ctx, id) },
 				func(ctx context.Context) base.IndexID { return c.Jobs.LockedIndex(ctx, id) })
 		}, datum.Int8),
 		volatileFunction("ledgerline.split_shards", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			id, err := c.Jobs.SplitShards(env.Context, int(args.At(0).Int()))
+			id, err := sessionOf(env).SplitShards(env.Context, int(args.At(0).Int()))
 			return integer(id), err
 		}, datum.Int4),
 		volatileFunction("ledgerline.run_in_batches", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
@@ -119,7 +139,11 @@ func (c Cluster) jobFunctions() []*expr.Func {
 			return integer(id), err
 		}, datum.Text),
 		volatileFunction("ledgerline.set_pace", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return datum.NewBool(true), c.Jobs.SetPace(env.Context, jobID(args.At(0)), args.At(1).Text())
+			id, err := jobOf(env, args)
+			if err != nil {
+				return datum.Null, err
+			}
+			return datum.NewBool(true), c.Jobs.SetPace(env.Context, id, args.At(1).Text())
 		}, datum.Int8, datum.Text),
 	}
 }

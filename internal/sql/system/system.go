@@ -80,7 +80,10 @@ type Session interface {
 	NoteEffect() // which no rollback undoes
 	Statement() *table.Statement
 	CopyAsOf(ctx context.Context, source string, at base.Timestamp, target string) (rows int64, err error)
+	// These postpone a job until the commit, or until BeginJob. That does nothing for any other job.
 	RunInBatches(ctx context.Context, text string) (change.JobID, error)
+	SplitShards(ctx context.Context, to int) (change.JobID, error)
+	BeginJob(context.Context, change.JobID) error
 	LastCommit() base.Timestamp // 0 if there was none
 	Set(name, value string, local bool) error
 	Reset(name string, local bool) error
