@@ -75,6 +75,31 @@ func TestAnOperatorsJobsInTheConsole(t *testing.T) {
 
 	run("two builds", func(b browser) { steerTwoBuilds(b, n, conn) })
 
+	run("a bulk job and a split", func(b browser) {
+		holder := n.Connect()
+		holder.Do("BEGIN; SELECT FROM orders WHERE id = 2000 FOR SHARE")
+		defer holder.Do("ROLLBACK")
+		split := n.Point("change.split")
+		split.Hold()
+		defer split.Release()
+		b.do("window.confirm = question => (window.asked = question, true)")
+		steer := func(job, figure string) {
+			card := `[data-job="` + job + `"]`
+			b.shows(card, figure)
+			for _, action := range []string{"pause", "resume", "cancel"} {
+				button := fmt.Sprintf("document.querySelector('%s [data-action=%s]')", card, action)
+				b.holds("!!" + button)
+				b.press(button, 0)
+			}
+		}
+		steer(conn.Text("SELECT ledgerline.run_in_batches('UPDATE orders SET cents = 0 WHERE id % 10 = 0')"), "rows read199rows changed")
+		b.holds("asked.includes('199 rows')")
+		b.shows("#jobs tr", "The job has changed 199 rows")
+		steer(conn.Text("SELECT ledgerline.split_shards(9)"), "of 9 shards")
+		split.Release()
+		b.shows("#jobs tr", "split_shards(9)cancelled")
+	})
+
 	run("a new password", func(b browser) {
 		b.shows("nav", "Healthy")
 		conn.Do("ALTER USER ledgerline PASSWORD 'another'")

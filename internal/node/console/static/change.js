@@ -21,9 +21,19 @@ export const isActive = job => job.status === 'running' || job.status === 'pause
 
 export const isBuild = job => job.pace != null;
 
+export const isBulk = job => job.rows_changed != null;
+
+const isSplit = job => /^(SELECT ledgerline\.split_shards\(|split )/.test(job.statement);
+
+// cancelQuestion says what a cancel would leave behind.
+export const cancelQuestion = job =>
+  isBulk(job) ? `Cancel job ${job.id}? The ${count(job.rows_changed)} rows that it has changed so far stay changed.` :
+  isSplit(job) ? `Cancel job ${job.id}? The shards that it has split so far stay split.` :
+  `Cancel the build of ${job.index_name ?? job.statement} (job ${job.id}), and discard its work?`;
+
 const tones = {running: 'busy', paused: 'warn', done: 'good', failed: 'bad', cancelled: 'idle'};
 
-export const statusPill = job => isActive(job) && job.error ? pill('bad', 'rolling back') : pill(tones[job.status], job.status);
+export const statusPill = job => isActive(job) && job.error ? pill('bad', isBulk(job) ? 'stopping' : 'rolling back') : pill(tones[job.status], job.status);
 
 export const duplicatesTable = rows => h('div.duplicates', table(rows, [
   ['Clashing value', row => h('code', row.value)], ['In the row', row => h('code', row.primary_key)]]));
@@ -37,12 +47,12 @@ export function changeCard(job, shards, nodes, duplicates) {
       h('div.title',
         h('div.eyebrow', `Job ${job.id}`, statusPill(job)),
         h('h2.statement', job.statement)),
-      isActive(job) ? job.index_state && !rollingBack && controls(job) : h('button', {'data-action': 'dismiss'}, 'Dismiss')),
+      isActive(job) ? (job.index_state || isBulk(job) || isSplit(job)) && !rollingBack && controls(job) : h('button', {'data-action': 'dismiss'}, 'Dismiss')),
     job.index_state && ladder(job, isBuild(job) && !rollingBack),
     rollingBack && h('p.notice.bad', job.error),
     duplicates?.length > 0 && duplicatesTable(duplicates),
     job.waiting_for && h('p.notice.warn', h('b', 'Waiting for '), job.waiting_for),
-    isActive(job) && h('div.split', isBuild(job) && !rollingBack && progress(job, shards), versions(nodes)));
+    isActive(job) && h('div.split', isBuild(job) && !rollingBack && !(isSplit(job) && !job.rows_total) && progress(job, shards), !isBulk(job) && !isSplit(job) && versions(nodes)));
 }
 
 function controls(job) {
@@ -68,9 +78,11 @@ function progress(job, shards) {
   const total = Math.max(job.rows_total, job.rows_done), share = job.rows_total ? job.rows_done / total : 0; // rows_total is an estimate
   const figure = (value, label) => h('div.figure', h('b', value), h('span', label));
   const done = shards.filter(shard => shard.state === 'done').length;
+  const unit = isBulk(job) ? 'rows read' : isSplit(job) ? 'shards' : 'rows';
   return h('div.progress',
     h('div.figures',
-      figure(`${Math.floor(100 * share)}%`, `${count(job.rows_done)} of ${count(total)} rows`),
+      figure(`${Math.floor(100 * share)}%`, `${count(job.rows_done)} of ${count(total)} ${unit}`),
+      isBulk(job) && figure(count(job.rows_changed), 'rows changed'),
       figure(duration(Math.max((job.now_ms - job.started_at) / 1000, 1)), 'so far'),
       figure(job.seconds_left == null ? '–' : duration(Math.max(job.seconds_left, 1)), 'left')),
     h('div.bar', {role: 'progressbar', 'aria-valuenow': Math.floor(100 * share)}, h('i', {style: `width: ${(100 * share).toFixed(1)}%`})),

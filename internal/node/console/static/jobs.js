@@ -1,8 +1,8 @@
 // The list of schema changes, and the presses of their buttons.
 
 import {card} from './card.js';
-import {changeCard, countClashes, duplicatesTable, isActive, isBuild, statusPill} from './change.js';
-import {duration, h, pill, table} from './dom.js';
+import {cancelQuestion, changeCard, countClashes, duplicatesTable, isActive, isBuild, isBulk, statusPill} from './change.js';
+import {count, duration, h, pill, table} from './dom.js';
 import {call, current, refresh} from './state.js';
 
 const maxCards = 8, maxRecent = 6, maxFailed = 10;
@@ -26,7 +26,7 @@ export async function followJobs() {
 // jobCards keeps the card of a job that has ended, so that its result is seen, and no other card takes its place.
 export function jobCards() {
   const jobs = current('jobs') ?? [], active = jobs.filter(isActive).reverse();
-  const lately = job => !isActive(job) && job.index_name && !dismissed.has(job.id) && job.now_ms - job.finished_at < Date.now() - opened;
+  const lately = job => !isActive(job) && (job.index_name || isBulk(job) && job.error) && !dismissed.has(job.id) && job.now_ms - job.finished_at < Date.now() - opened;
   return h('div.stack',
     [...active, ...jobs.filter(lately)].slice(0, maxCards).sort((a, b) => a.id - b.id).map(job =>
       changeCard(job, (current('job_shards') ?? []).filter(shard => shard.job_id === job.id), current('nodes') ?? [], duplicates.get(job.id))),
@@ -36,7 +36,8 @@ export function jobCards() {
 export function recentJobs() {
   const clashes = rows => rows?.length > 0 && h('details', h('summary', countClashes(rows)), duplicatesTable(rows));
   const what = job => h('div', {'data-key': job.id}, h('code.clipped', {title: job.statement}, job.statement),
-    job.status === 'failed' && h('p.reason', job.error), clashes(duplicates.get(job.id)));
+    job.status === 'failed' || job.error && isBulk(job) ? h('p.reason', job.error) : isBulk(job) && h('p.hint', `${count(job.rows_changed)} rows changed`),
+    clashes(duplicates.get(job.id)));
   return card('jobs', 'Recent changes', null, jobs => jobs.every(isActive) ? h('p.empty', 'No change has ended yet.') :
     table(latest(jobs, maxRecent), [
       ['Job', job => String(job.id)], ['Statement', what],
@@ -66,7 +67,7 @@ export async function press({target, detail: clicks, timeStamp}) {
   try {
     if (clicks && timeStamp - movedAt < reactionTime) throw new Error('The list has just moved under the pointer, so nothing was done. Press again.');
     if (action === 'dismiss') dismissed.add(job.id);
-    else if (action !== 'cancel' || confirm(`Cancel the build of ${job.index_name ?? job.statement} (job ${job.id}), and discard its work?`)) {
+    else if (action !== 'cancel' || confirm(cancelQuestion(job))) {
       await call(`/api/jobs/${job.id}/${action}`, 'POST');
       await refresh('jobs');
     }
