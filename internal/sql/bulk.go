@@ -241,7 +241,8 @@ func (r *bulkRunner) runBatches(ctx context.Context, turn *change.Turn, result *
 		case !isRefused:
 			return err
 		default:
-			if waits = false; turn.Footprint != nil {
+			waits = false
+			if turn.Footprint != nil {
 				result.Refusal = pgerr.From(withoutPosition(err))
 			}
 			if result.Cursor, err = r.passOver(ctx, batch); err != nil {

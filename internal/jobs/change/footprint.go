@@ -87,7 +87,8 @@ func (js *Jobs) ExtendFootprint(ctx context.Context, id JobID, more Footprint) (
 		if max(len(extended.Meanings), len(extended.Uses)) > maxFootprint {
 			return pgerr.New(pgerr.StatementTooComplex, "a bulk job and its routines can use at most %d objects", maxFootprint)
 		}
-		if sum = extended; grew {
+		sum = extended
+		if grew {
 			j.Footprint = &extended
 		}
 		return nil

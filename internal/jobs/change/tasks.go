@@ -165,7 +165,8 @@ func (t *taskRunner) runTask(ctx context.Context, turn Turn, done table.Counts) 
 	for failures, starved := 0, 0; ; {
 		began := time.Now()
 		result, err := t.takeTurn(ctx, &turn, failures)
-		if starved++; !pgerr.Is(err, pgerr.OutOfMemory) {
+		starved++
+		if !pgerr.Is(err, pgerr.OutOfMemory) {
 			starved = 0
 		}
 		if result.Blocked {
@@ -227,7 +228,8 @@ func (t *taskRunner) takeTurn(ctx context.Context, turn *Turn, failures int) (re
 		return result, context.Cause(ctx)
 	}
 	weight := int64(1)
-	if turn.Alone = t.current().Footprint.Contends(); turn.Alone {
+	turn.Alone = t.current().Footprint.Contends()
+	if turn.Alone {
 		weight = math.MaxInt32
 	}
 	if err := t.turns.Acquire(ctx, weight); err != nil {

@@ -312,7 +312,8 @@ func TestAJobDelaysOnlyItself(t *testing.T) {
 			}
 			within := func(most time.Duration, what string, wait func()) {
 				began := time.Now()
-				if wait(); time.Since(began) > most {
+				wait()
+				if time.Since(began) > most {
 					t.Errorf("after a minute of %s, %s has waited for %v", field.Name, what, time.Since(began))
 				}
 			}
