@@ -10,3 +10,4 @@ A write is checked by its commit, but an error is final. So each of these now as
 The `INSERT` derives its entries again. The others get 40001, and a lone statement runs again.
 
 The test is `TestACheckLooksAgainIfItsIndexWasReplaced`.
+The first version took an index that was being dropped, and so had never been readable for the commit, for a replaced one. The commit then tried for ever, which `TestUniquenessOnTheWayDown` showed.

@@ -17,8 +17,10 @@ import (
 // that is one version ahead then adds entries too. Otherwise the check looks again in the index that has taken over.
 // To run the statement again would be simpler, but not every statement can be, and an index change must fail none.
 
-// schemaWithout returns the present schema if an index is no longer readable there, and otherwise nil.
+// schemaWithout returns the present schema if an index that was readable no longer is, and otherwise nil. The caller's
+// schema already has the successor of one that was not readable there.
 func (t *Txn) schemaWithout(ctx context.Context, indexes ...*catalog.Index) (*catalog.Schema, error) {
+	indexes = slices.DeleteFunc(indexes, func(index *catalog.Index) bool { return !index.State.Reads() })
 	if len(indexes) == 0 {
 		return nil, nil
 	}
@@ -46,7 +48,7 @@ func isReadableIn(schema *catalog.Schema, index *catalog.Index) bool {
 func (s *Statement) requireFreeInSuccessors(ctx context.Context, free []uniqueKey) error {
 	var indexes []*catalog.Index
 	for _, c := range free {
-		if !c.index.Primary && c.index.State.Reads() && !slices.Contains(indexes, c.index.Index) {
+		if !c.index.Primary && !slices.Contains(indexes, c.index.Index) {
 			indexes = append(indexes, c.index.Index)
 		}
 	}
@@ -76,9 +78,6 @@ func (s *Statement) requireFreeInSuccessors(ctx context.Context, free []uniqueKe
 // checkInSuccessor follows a lookup that has missed a parent. If the index has been replaced, it checks all the values anew.
 func (c *parentCheck) checkInSuccessor(ctx context.Context) (checked bool, _ error) {
 	t, fk := c.txn, *c.fk
-	if !fk.index.State.Reads() { // it is what the transaction's own DDL is building
-		return false, nil
-	}
 	schema, err := t.schemaWithout(ctx, fk.index.Index)
 	if schema == nil {
 		return false, err
