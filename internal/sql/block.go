@@ -90,6 +90,7 @@ type blockState struct {
 	beforeDDL   []func(context.Context) error     // run before its DDL commits
 	ddlText     string                            // of the DDL that txn has run
 	privileged  bool                              // txn has run a statement as a superuser
+	claims      map[claim]struct{}                // of txn's DDL: see standing_rights.go
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
@@ -269,7 +270,7 @@ func (b *txnBlock) commitTxn(ctx context.Context) error {
 func (b *txnBlock) rollbackWrites() {
 	if b.txn != nil {
 		b.txn.Rollback()
-		b.txn, b.ddlText, b.privileged = nil, "", false
+		b.txn, b.ddlText, b.privileged, b.claims = nil, "", false, nil
 	}
 	b.keepChannelActions(0)
 	b.catalogs, b.firstSchema = nil, nil // they belong to its snapshot

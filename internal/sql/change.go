@@ -165,7 +165,7 @@ func (c *changePlanner) plan(tree *pg.Node) error {
 	case *pg.Node_DropRoleStmt:
 		return c.dropRoles(statement.DropRoleStmt)
 	case *pg.Node_GrantStmt:
-		changes, err := access.Grant(statement.GrantStmt, c.user, c.schema, c.options)
+		changes, err := access.Grant(statement.GrantStmt, c.user, c.schema, c.options, c.cluster.Plane.Version())
 		return c.changeRoles(grantCommands[statement.GrantStmt.IsGrant], err, changes...)
 	case *pg.Node_AlterTableStmt:
 		if statement.AlterTableStmt.Objtype == pg.ObjectType_OBJECT_INDEX {

@@ -166,7 +166,7 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
 		return tag, pgerr.ErrResultChanged
 	}
-	if err := s.block.confirmUser(ctx); err != nil {
+	if err := s.block.confirmPortal(ctx, source); err != nil {
 		return tag, err
 	}
 	tag = Tag{Command: "MOVE", Counted: true}
@@ -273,7 +273,7 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 		if c == nil || !c.hold || c.complete || p.state == failed {
 			continue
 		}
-		if err := b.confirmUser(ctx); err != nil {
+		if err := b.confirmPortal(ctx, p); err != nil {
 			return err
 		}
 		if c.kept == nil {

@@ -26,7 +26,7 @@ func (s *Session) checkBeforePlan(ctx context.Context, p *Portal, at *table.Stat
 	if err := s.inferAgain(ctx, p, at.Schema()); err != nil || s.restrictedBy == nil || !s.block.txn.HasImported() {
 		return err
 	}
-	return s.variables.user.CheckSnapshot(p.target.query.needs.Load(), at.Schema(), s.settings.Planner, at.Readers(), at.Snapshot())
+	return s.variables.user.CheckSnapshot(p.target.query.needs.Load(), s.block.user, at.Schema(), s.settings.Planner, at.Readers(), at.Snapshot())
 }
 
 // checkAfterLocks fits a plan to an imported snapshot, to the block's own rewrites, and to foreign keys that are newer

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/exec"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
@@ -43,14 +44,15 @@ type Portal struct {
 	target      *Statement // what runs: Statement, or the one that it EXECUTEs
 	args        []datum.Datum
 	source      source
-	needsHeader bool      // the client has yet to be told the columns
-	sent        bool      // the client has received part of the result, so a retry is impossible
-	last        bool      // an implicit transaction ends with this run of it
-	transient   bool      // an implicit transaction ends with the message that has it
-	ahead       Lookahead // which has said so, in the extended protocol
-	sequence    uint64    // its place among the portals that the session has bound or started
-	position    int64     // the rows that it has sent or skipped, unless it is a cursor
-	written     int64     // the rows that its last run has written
+	needsHeader bool        // the client has yet to be told the columns
+	sent        bool        // the client has received part of the result, so a retry is impossible
+	last        bool        // an implicit transaction ends with this run of it
+	transient   bool        // an implicit transaction ends with the message that has it
+	ahead       Lookahead   // which has said so, in the extended protocol
+	sequence    uint64      // its place among the portals that the session has bound or started
+	position    int64       // the rows that it has sent or skipped, unless it is a cursor
+	written     int64       // the rows that its last run has written
+	reader      access.User // as whom its last run began
 	choice      choice
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it

@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/table"
@@ -257,6 +258,9 @@ func (s *privateStatement) run(ctx context.Context, isJob bool) (command string,
 		s.dropAtCommit(c.DropAtCommit)
 	}
 	s.block.privileged = s.block.privileged || s.restrictedBy == nil && !s.calls.isDefiner
+	if s.restrictedBy != nil {
+		s.block.noteClaims(s.variables.user, c.Edit)
+	}
 	if q.tree.GetCreateRoleStmt() != nil || q.tree.GetAlterRoleStmt() != nil {
 		s.block.noteDDL(command) // the rest may hold a password
 	} else {
@@ -280,17 +284,19 @@ func (s *privateStatement) fill(ctx context.Context, insert *pg.Node, command st
 		view = s.schema.Table(s.settings.Planner.Find(s.schema, refresh.Relation))
 		variables = &bind.Variables{Pins: bind.PinTo(view.Materialized.Routines)}
 	}
-	statement, err := s.describe(ctx, &query{text: q.text, tree: insert, declared: s.portal.target.Parameters, variables: variables})
-	if err != nil {
-		return "", err
-	}
+	filling := &query{text: q.text, tree: insert, declared: s.portal.target.Parameters, variables: variables}
 	// Neither a user's query nor any function may get the privileges of whoever refreshes the view.
-	if view != nil && (view.Materialized.Checked || len(statement.plan.Routines) > 0) {
+	if view != nil {
+		filling.needs.Store(access.NeedsOfStored(insert))
 		restore, err := s.confineToOwner(s.schema, view)
 		if err != nil {
 			return "", err
 		}
 		defer restore()
+	}
+	statement, err := s.describe(ctx, filling)
+	if err != nil {
+		return "", err
 	}
 	statement.now = s.portal.target.now
 	ticket, err := s.block.admit(ctx, statement.plan.Plan)
@@ -437,7 +443,7 @@ func (b *txnBlock) authorizeDDL(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(b.checkNotDemoted(published), b.txn.CheckRolesIn(published))
+	return cmp.Or(b.checkNotDemoted(published), b.checkClaims(published), b.txn.CheckRolesIn(published))
 }
 
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.

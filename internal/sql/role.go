@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/xdg-go/scram"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
@@ -61,12 +62,23 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 		return nil
 	}
 	s.restrictedBy = schema
+	if !s.internal { // only a client connects: not a job, and not the owner as which a routine runs
+		if err := cmp.Or(user.CheckExists(schema), s.block.user.CheckConnect(schema, s.Database())); err != nil {
+			return err
+		}
+	}
 	needs := q.needs.Load()
 	if needs == nil {
 		needs = access.NeedsOf(q.tree)
 		q.needs.Store(needs)
 	}
 	return s.engine.rules.Check(needs, user, schema, s.settings.Planner)
+}
+
+// isSuperuser is for the settings that only a superuser may change. Neither a routine's owner nor its caller gains them from the other.
+func (s *Session) isSuperuser() bool {
+	schema := s.engine.Leases.Latest()
+	return s.block.user.Role(schema).Superuser && s.variables.user.Role(schema).Superuser
 }
 
 // authorizeUtility is authorize for a statement that has no plan.
@@ -114,6 +126,7 @@ func (c *changePlanner) addRoleChanges(text string, changes ...catalog.RoleChang
 		}
 		c.roleChanges = append(c.roleChanges, roleChange)
 		c.add(func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+			fault.Reach("sql.changing-role")
 			return jobs.ChangeRole(ctx, text, roleChange)
 		})
 	}
@@ -169,5 +182,37 @@ func (c *changePlanner) alterSetting(command string, role *pg.RoleSpec, database
 		err = pgerr.Unsupported("this form of %s ... SET", command)
 	}
 	roleChange, refusal := access.AlterSetting(role, database, set, c.user, c.schema)
-	return c.changeRoles(command, cmp.Or(refusal, err), roleChange)
+	err = cmp.Or(refusal, err)
+	if err != nil || c.user.Role(c.schema).Superuser {
+		return c.changeRoles(command, err, roleChange)
+	}
+	changes, err := withoutSuperusersSettings(roleChange, c.schema)
+	return c.changeRoles(command, err, changes...)
+}
+
+// withoutSuperusersSettings returns what another user may do of a change to a role's settings. As in PostgreSQL, its RESET ALL
+// leaves the superusers' settings alone.
+func withoutSuperusersSettings(change catalog.RoleChange, schema *catalog.Schema) (changes []catalog.RoleChange, _ error) {
+	if !change.Set.Reset {
+		return []catalog.RoleChange{change}, settings.CheckOpenToAll(change.Set.Setting)
+	}
+	spares := false
+	for _, stored := range schema.Role(change.Name).Settings {
+		if stored.Database != change.Set.Database || change.Set.Name != "" && change.Set.Name != stored.Name {
+			continue
+		}
+		if err := settings.CheckOpenToAll(stored); err == nil {
+			one := change
+			one.Set = &catalog.SettingChange{Setting: catalog.Setting{Database: stored.Database, Name: stored.Name}, Reset: true}
+			changes = append(changes, one)
+		} else if change.Set.Name != "" {
+			return nil, err
+		} else {
+			spares = true
+		}
+	}
+	if !spares {
+		return []catalog.RoleChange{change}, nil
+	}
+	return changes, nil
 }

@@ -169,13 +169,11 @@ func (s *Session) invoke(caller *expr.Env, schema *catalog.Schema, object *catal
 	if object.ID != 0 {
 		defer s.enterDatabaseOf(schema, object)()
 	}
-	if r.Definer {
-		restore, err := s.becomeOwner(schema, object)
-		if err != nil {
-			return err
-		}
-		defer restore()
+	restoreUser, err := s.enterRoutine(schema, object)
+	if err != nil {
+		return err
 	}
+	defer restoreUser()
 	if len(r.Settings) > 0 {
 		restore, err := s.settings.Override(r.Settings)
 		if err != nil {
@@ -213,8 +211,8 @@ func (s *Session) enterDatabaseOf(schema *catalog.Schema, object *catalog.Table)
 
 // becomeOwner gives the session the privileges of an object's owner, in place of its own, until restore is called.
 func (s *Session) becomeOwner(schema *catalog.Schema, object *catalog.Table) (restore func(), _ error) {
-	owner, user, wasDefiner, pathUser := schema.OwnerOf(object), s.variables.user, s.calls.isDefiner, s.settings.Planner.Path.User
-	if owner.ID != object.Owner {
+	owner, user, wasDefiner, pathUser := schema.ActingOwner(object), s.variables.user, s.calls.isDefiner, s.settings.Planner.Path.User
+	if owner == nil {
 		return nil, pgerr.New(pgerr.InsufficientPrivilege, "permission denied: the owner of %s has been dropped", object.Label())
 	}
 	if txn := s.block.txn; txn != nil && txn.HasImported() && !schema.Owns(user.Role(schema), object) { // it may be from before the GRANT

@@ -53,6 +53,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	if s.settings, err = e.startingSettings(login, params); err != nil {
 		return nil, err
 	}
+	s.settings.FollowRole(s.isSuperuser)
 	s.notices = notifier{client, &s.settings}
 	s.memory = preparedMemory{e.preparedQuota.Account(preparedAllowance), e.preparedQuota}
 	s.statements = statementSet{byName: map[string]*Statement{}, memory: &s.memory}

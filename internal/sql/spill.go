@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
@@ -94,7 +95,13 @@ func (s spiller) maySpill(schema *catalog.Schema, t *catalog.Table, pressure tab
 	callerWrites := slices.ContainsFunc(s.running[:len(s.running)-1], func(p *Portal) bool { return p.target.plan != nil && p.target.plan.Writes != "" })
 	commitsBatches := s.settings.CopyBatchRows > 0 && isLast && outermost.target.query.tree.GetCopyStmt() != nil
 	isExempt := func(fk catalog.ForeignKey) bool { return fk.State != catalog.Valid && schema.Drafts(t.ID) } // as earlier rows may be
+	mayNotLock := func(fk catalog.ForeignKey) bool {                                                         // see lockParent
+		parent := schema.TableByID(fk.Parent)
+		return parent != nil && parent.ID != t.ID && s.variables.user.CheckHas(schema, parent, access.KeepWritersOut) != nil
+	}
 	switch {
+	case slices.ContainsFunc(t.ForeignKeys, mayNotLock):
+		return false
 	case s.engine.Plane.Version() < wire.V7, callerWrites, commitsBatches, s.portals.anyLocking(t.ID):
 		return false
 	case schema.TableByID(t.ID).Fingerprint() != t.Fingerprint(), schema.Staging(t.ID) != nil, slices.ContainsFunc(t.ForeignKeys, isExempt):

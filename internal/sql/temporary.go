@@ -25,7 +25,7 @@ type temporaries struct {
 
 // claimTemporary returns the name of the session's namespace. That is never used again, so no later session can inherit a table.
 func (s *Session) claimTemporary() (string, base.NodeID, error) {
-	if s.calls.isConfined {
+	if s.calls.isConfined || s.calls.isExpiry { // whose later code may be another user's
 		return "", 0, errConfined
 	}
 	if s.settings.Planner.Path.Temporary == "" {

@@ -74,10 +74,12 @@ func (o *owner) beginExpiry(ctx context.Context, schema *catalog.Schema, t *cata
 		return err
 	}
 	role, condition := schema.OwnerOf(t), t.ExpiredCondition()
+	settings := schema.ValueSettings(role, t) // for the table's triggers
+	settings["timezone"] = "UTC"              // in which the condition is judged
 	_, err = o.recordBulk(ctx, &Statement{
 		Text: fmt.Sprintf("DELETE FROM %s WHERE %s", schema.Qualified(t.FullName()), condition),
 		User: role.Name, UserID: role.ID, Now: o.Clock.RecentTimeline(ctx).TimeAt(now.Earliest),
-		Settings: map[string]string{"database": schema.HomeOf(t).Database, "timezone": "UTC"},
+		Settings: settings,
 	}, t, condition)
 	return err
 }

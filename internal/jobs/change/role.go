@@ -30,6 +30,9 @@ func (j roleJob) transition(e *catalog.Edit, _ base.Timestamp) (*gcRecord, error
 	if e.Schema().Reserved(nil, []catalog.Name{catalog.AllRoles}) {
 		return nil, catalog.ErrBusy
 	}
+	if err := e.Schema().CheckGrantor(*j.Role); err != nil {
+		return nil, err
+	}
 	if err := e.ChangeRole(*j.Role); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"ledgerline/internal/base"
 )
 
-// Readers says since when each role has had each privilege on each relation, as far as one node has seen.
+// Readers says since when each role has had each privilege on each object, as far as one node has seen.
 // The catalog keeps no such times, so a node notes when it moves to each version. It is immutable.
 type Readers struct {
 	schema  *Schema
@@ -17,9 +17,10 @@ type Readers struct {
 }
 
 type readerTimes struct {
-	created base.Timestamp
-	joined  map[RoleRef]base.Timestamp
-	granted map[privilegeOn]base.Timestamp
+	created  base.Timestamp
+	promoted base.Timestamp // if it is a superuser
+	joined   map[RoleRef]base.Timestamp
+	granted  map[privilegeOn]base.Timestamp
 }
 
 type privilegeOn struct {
@@ -28,8 +29,26 @@ type privilegeOn struct {
 }
 
 type objectTimes struct {
-	owned   base.Timestamp // by its present owner
-	defined base.Timestamp // as it is now, if it is a view
+	owned   base.Timestamp                 // by its present owner
+	defined base.Timestamp                 // as it is now, if it is a view
+	moved   base.Timestamp                 // to its present namespace; 0 if the node knows of no other
+	granted map[privilegeOf]base.Timestamp // if it is a scope, which keeps its own grants
+}
+
+type privilegeOf struct {
+	role      uint32     // 0 for Everyone
+	privilege Privileges // just one
+}
+
+const never = base.Timestamp(math.MaxInt64)
+
+// each yields the privileges of a set, one at a time.
+func (p Privileges) each(yield func(Privileges) bool) {
+	for one := Select; one <= p; one <<= 1 {
+		if p&one != 0 && !yield(one) {
+			return
+		}
+	}
 }
 
 // Next returns the Readers of a later version, which was published before now. r may be nil.
@@ -51,52 +70,89 @@ func (r *Readers) Next(s *Schema, now base.Timestamp) (next *Readers, gained boo
 		if old != role {
 			same, granted := old != nil && old.ID == role.ID, map[privilegeOn]base.Timestamp{}
 			for id, held := range role.Grants {
-				for privilege := Select; privilege <= held; privilege <<= 1 {
-					if key := (privilegeOn{id, privilege}); held&privilege != 0 {
-						granted[key] = since(same, times.granted[key])
-					}
+				for privilege := range held.each {
+					key := privilegeOn{id, privilege}
+					granted[key] = since(same, times.granted[key])
 				}
 			}
 			joined := map[RoleRef]base.Timestamp{}
 			for _, group := range role.MemberOf {
 				joined[group] = since(same, times.joined[group])
 			}
-			times = readerTimes{since(same, times.created), joined, granted}
+			times = readerTimes{since(same, times.created), since(same && old.Superuser == role.Superuser, times.promoted), joined, granted}
 		}
 		next.roles[name] = times
 	}
 	for id, t := range s.tables {
-		if t.Owner == 0 && t.View == nil {
+		old, times := r.schema.tables[id], r.objects[id]
+		if old != nil && old.Namespace != t.Namespace {
+			times.moved = since(false, 0)
+		}
+		if t.Owner == 0 && t.View == nil && t.Scope == nil && times.moved == 0 {
 			continue
 		}
-		old, times := r.schema.tables[id], r.objects[id]
 		if old != t {
-			times.owned = since(old != nil && old.Owner == t.Owner, times.owned)
+			times.owned = since(old != nil && old.Owner == t.Owner && (t.Scope == nil || old.Scope.OfDatabaseOwner == t.Scope.OfDatabaseOwner), times.owned)
 			times.defined = since(old != nil && reflect.DeepEqual(old.View, t.View), times.defined)
+		}
+		if old != t && t.Scope != nil {
+			granted := map[privilegeOf]base.Timestamp{}
+			note := func(role uint32, held Privileges) {
+				for privilege := range held.each {
+					key := privilegeOf{role, privilege}
+					granted[key] = since(true, times.granted[key])
+				}
+			}
+			note(0, t.Scope.Everyone)
+			for role, held := range t.Scope.Grants {
+				note(role, held)
+			}
+			times.granted = granted
 		}
 		next.objects[id] = times
 	}
 	return next, gained
 }
 
-// Since returns a time from which a role that is no superuser has had some privileges on a relation
-// without a break. If it lacks one, that is the greatest timestamp.
+// Since returns a time from which a role has had some privileges on an object without a break, and all else that it takes to use
+// them: USAGE of the object's namespace and, for a view, its owner's privileges. If the role lacks one, that is the greatest timestamp.
 func (r *Readers) Since(role *Role, id TableID, privileges Privileges) (since base.Timestamp) {
-	for privilege := Select; privilege <= privileges; privilege <<= 1 {
-		if privileges&privilege != 0 {
-			since = max(since, r.sinceOne(role, id, privilege))
+	if privileges == 0 {
+		return 0
+	}
+	t := r.schema.tables[id]
+	for privilege := range privileges.each {
+		since = max(since, r.sinceHeld(role, t, privilege))
+	}
+	if since == never || t.Scope != nil {
+		return since
+	}
+	since = max(since, r.objects[id].moved, r.sinceHeld(role, r.schema.Scope(t.Namespace), Usage))
+	for _, view := range r.schema.ViewsExpanded(t) {
+		since = max(since, r.objects[view.ID].defined, r.objects[view.ID].owned) // an earlier definition or owner may have hidden more
+		for _, binding := range view.View.Relations {
+			since = max(since, r.sinceHeld(r.schema.ActingOwner(view), r.schema.tables[binding.ID], Select))
 		}
 	}
 	return since
 }
 
-func (r *Readers) sinceOne(role *Role, id TableID, privilege Privileges) base.Timestamp {
-	since := base.Timestamp(math.MaxInt64)
-	t, current := r.schema.tables[id], r.schema.roles[role.Name]
-	if t == nil || current == nil || current.ID != role.ID {
-		return since
+// sinceHeld is about one privilege on one object. The role and the object may be nil.
+func (r *Readers) sinceHeld(role *Role, t *Table, privilege Privileges) base.Timestamp {
+	if role == nil || t == nil {
+		return never
 	}
-	since = r.sinceOwn(&Role{Name: Everyone}, t, privilege)
+	current, times := r.schema.roles[role.Name], r.roles[role.Name]
+	if current == nil || current.ID != role.ID {
+		return never
+	}
+	if t.Scope != nil && t.Scope.Node != 0 { // only its own session can name a temporary namespace
+		return times.created
+	}
+	since := r.sinceOwn(&Role{Name: Everyone}, t, privilege)
+	if current.Superuser {
+		since = min(since, times.promoted)
+	}
 	var joined base.Timestamp // the last of the memberships so far, which is late enough for any way to the next group
 	for group := range r.schema.WithGroups(current) {
 		since = min(since, max(joined, r.sinceOwn(group, t, privilege)))
@@ -104,21 +160,14 @@ func (r *Readers) sinceOne(role *Role, id TableID, privilege Privileges) base.Ti
 			joined = max(joined, at)
 		}
 	}
-	if t.View != nil { // an earlier definition may have hidden more
-		for _, view := range append(r.schema.ViewsUnder(t), t) {
-			if view.View != nil {
-				since = max(since, r.objects[view.ID].defined)
-			}
-		}
-	}
-	return max(since, r.roles[role.Name].created)
+	return max(since, times.created)
 }
 
 // sinceOwn leaves out what a role has as a member of others.
 func (r *Readers) sinceOwn(role *Role, t *Table, privilege Privileges) base.Timestamp {
-	since := cmp.Or(r.roles[role.Name].granted[privilegeOn{t.ID, privilege}], math.MaxInt64)
-	if t.Owner != 0 && t.Owner == role.ID {
-		return min(since, r.objects[t.ID].owned)
+	since := cmp.Or(r.roles[role.Name].granted[privilegeOn{t.ID, privilege}], r.objects[t.ID].granted[privilegeOf{role.ID, privilege}], never)
+	if record := r.schema.ownedWith(t); record.Owner != 0 && record.Owner == role.ID {
+		return min(since, max(r.objects[t.ID].owned, r.objects[record.ID].owned))
 	}
 	return since
 }

@@ -166,6 +166,8 @@ type RoleChange struct {
 	Default     *DefaultChange `json:",omitempty"`
 
 	Replication *bool `json:",omitempty"` // since wire.V7
+
+	Grantor *RoleRef `json:",omitempty"` // who must still own the Tables, unless a superuser has asked; since wire.V8
 }
 
 // ChangeRole makes a change, or returns why it cannot and leaves the edit as it is.

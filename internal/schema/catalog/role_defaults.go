@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/base/pgerr"
 )
@@ -17,6 +18,15 @@ const maxDefaultBytes = 64 << 10
 type Setting struct {
 	Database    TableID `json:",omitzero"` // 0 for all
 	Name, Value string
+}
+
+// valueSettings can change what a query returns.
+var valueSettings = []string{"timezone", "search_path", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output", "default_text_search_config"}
+
+// ChangesValues reports whether a setting is one of those, or an application's own.
+func (s Setting) ChangesValues() bool {
+	name := strings.ToLower(s.Name)
+	return strings.Contains(name, ".") && !strings.HasPrefix(name, "ledgerline.") || slices.Contains(valueSettings, name)
 }
 
 // A SettingChange sets or resets one. To reset the empty name resets all those of its Database.
@@ -69,6 +79,20 @@ func (s *Schema) SettingsFor(role *Role, database TableID) []Setting {
 		return slices.DeleteFunc(slices.Clone(role.Settings), func(setting Setting) bool { return setting.Database != database })
 	}
 	return slices.Concat(of(s.roles[Everyone], 0), of(s.roles[Everyone], database), of(role, 0), of(role, database))
+}
+
+// ValueSettings returns the settings that code needs, to mean what it would in a role's new session in an object's database.
+// They are the parameters of a startup message, and always include search_path.
+func (s *Schema) ValueSettings(role *Role, object *Table) map[string]string {
+	values := map[string]string{"database": s.HomeOf(object).Database, "search_path": `"$user", public`}
+	if database := s.DatabaseOf(object.Namespace); database != nil {
+		for _, setting := range s.SettingsFor(role, database.ID) {
+			if setting.ChangesValues() {
+				values[strings.ToLower(setting.Name)] = setting.Value
+			}
+		}
+	}
+	return values
 }
 
 // GrantDefaults grants a creator's default privileges on an object that it has made, if that is a table or a view.

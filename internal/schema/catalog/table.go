@@ -40,7 +40,7 @@ type Table struct {
 	Comment string `json:",omitzero"`
 	// Unlogged is only reported, since the rows are as durable as any. It is set only since wire.V6.
 	Unlogged bool `json:",omitzero"`
-	// Owner is the id of a role that has all privileges on the object. If it is 0, or that role has been dropped, the administrator owns it.
+	// Owner is the id of a role that has all privileges on the object. If it is 0, the administrator owns it. See owner.go for a dropped role.
 	Owner uint32 `json:",omitzero"`
 
 	// FullIdentity makes the change feed give the whole of a row that is updated or deleted. It is set only since wire.V6.

@@ -20,7 +20,7 @@ type View struct {
 	Functions []string  `json:",omitempty"` // that it calls, by bind.BuiltinName: its reader must be allowed to call them
 	Routines  []TableID `json:",omitempty"` // those of them that users have defined; their names are qualified
 	Renamed   bool      `json:",omitzero"`  // its columns do not have the names that the query gives them
-	// Checked says that its creator was no superuser, so its owner must be allowed to read its relations. It is set only since wire.V6.
+	// Checked means nothing. A node of format 7 holds a view to its owner's privileges only if this is set, and so it is below wire.V8.
 	Checked bool `json:",omitzero"`
 	Barrier bool `json:",omitzero"` // security_barrier: its reader's conditions see only the rows that it returns
 }
@@ -52,6 +52,23 @@ func (s *Schema) ViewsUnder(view *Table) (under []*Table) {
 	}
 	visit(view)
 	return under
+}
+
+// ViewsExpanded returns t, if it is a view, and the views that a query of it runs. Those end at a materialized view, which has its rows.
+func (s *Schema) ViewsExpanded(t *Table) (views []*Table) {
+	if t.View == nil {
+		return nil
+	}
+	views = append(views, t)
+	seen := map[TableID]bool{}
+	for i := 0; i < len(views); i++ {
+		for _, binding := range views[i].View.Relations {
+			if inner := s.tables[binding.ID]; inner != nil && inner.View != nil && !seen[inner.ID] {
+				views, seen[inner.ID] = append(views, inner), true
+			}
+		}
+	}
+	return views
 }
 
 // Views returns all views, each after those that it reads.

@@ -2,6 +2,7 @@
 //
 // It works from the parse tree, and not from the plan. So it runs before the planner can say
 // anything about a table in an error, and no rewrite or cached plan can hide a table from it.
+// Only a superuser's views, and a portal that reads on, are checked by their plans (reach.go).
 // It fails closed: a kind of statement, a system view or a system function that nobody has listed
 // as open to all users is for superusers only.
 //
@@ -11,10 +12,10 @@
 package access
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
@@ -91,16 +92,13 @@ func (r Rules) Check(needs *Needs, user User, schema *catalog.Schema, options pl
 	if err := user.CheckExists(schema); err != nil {
 		return err
 	}
-	if err := user.CheckConnect(schema, options.Path.DatabaseName()); err != nil {
-		return err
-	}
 	if needs.superuser && (needs.ownPassword == nil || !needs.ownPassword.is(user)) {
 		return denied("permission denied: only a superuser may run this statement")
 	}
 	if err := r.checkFunctions(needs.functions); err != nil {
 		return err
 	}
-	for _, name := range needs.functionSchemas {
+	for _, name := range needs.searched {
 		if namespace := schema.Namespace(options.Path, name); namespace != nil {
 			if err := user.CheckScope(schema, namespace, catalog.Usage); err != nil {
 				return err
@@ -128,57 +126,21 @@ func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *c
 		return user.CheckSequence(schema, sequence, catalog.Select)
 	case schema.Has(found):
 		t := schema.Object(found)
-		if err := user.CheckScope(schema, schema.Scope(found.Namespace), catalog.Usage); err != nil {
-			return err
-		}
-		if granted := user.Privileges(schema, t) & use.privileges; granted != use.privileges && (granted == 0 || !needs.anyOne) {
+		if t == nil { // an index
 			return denied("permission denied for table %s", name.Relname)
 		}
 		if needs.anyOne { // a lock on a view is one on its tables too
-			return r.checkView(t, schema, use.privileges)
+			return cmp.Or(user.CheckReach(schema, t, Right{OneOf: use.privileges}), r.checkView(t, schema, use.privileges))
 		}
-		return r.checkView(t, schema, catalog.Select)
+		check := user.CheckReach
+		if needs.isStored {
+			check = user.CheckHas
+		}
+		return cmp.Or(check(schema, t, Right{All: use.privileges}), r.checkView(t, schema, catalog.Select))
 	case isView, name.Schemaname == "" && use.privileges&^catalog.Update == catalog.Select && slices.Contains(needs.withQueries, name.Relname):
 		return nil
 	}
 	return bind.At(bind.MissingRelation(name.Schemaname, name.Relname), name.Location)
-}
-
-// CheckSnapshot returns an error if a statement uses a relation at a snapshot from before the user was
-// allowed to. Anybody can make up a snapshot, and would see rows that were deleted before the GRANT,
-// or learn their keys from the conflicts of a write.
-func (u User) CheckSnapshot(needs *Needs, schema *catalog.Schema, options plan.Options, readers *catalog.Readers, snapshot base.Timestamp) error {
-	for _, use := range needs.relations {
-		t := schema.Object(options.Find(schema, use.name))
-		if t != nil && snapshot < readers.Since(u.Role(schema), t.ID, use.privileges&u.Privileges(schema, t)) {
-			return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old").
-				WithDetail("This node does not know that role %q could use %q as of %d.", u.Name, t.Name, snapshot)
-		}
-	}
-	return nil
-}
-
-// checkView checks what a view uses, if t is one. As in PostgreSQL, it calls functions with the rights of its reader. Its
-// owner needs one of some privileges on its relations, unless a superuser has made it.
-func (r Rules) checkView(t *catalog.Table, schema *catalog.Schema, oneOf catalog.Privileges) error {
-	if t.View == nil {
-		return nil
-	}
-	for _, view := range append(schema.ViewsUnder(t), t) {
-		if err := r.checkFunctions(view.Query().Functions); err != nil {
-			return err
-		}
-		if view.View == nil || !view.View.Checked {
-			continue
-		}
-		owner := schema.OwnerOf(view)
-		for _, binding := range view.View.Relations {
-			if owner.ID != view.Owner || schema.Privileges(owner, binding.ID)&oneOf == 0 {
-				return denied("permission denied for table %s", binding.Name)
-			}
-		}
-	}
-	return nil
 }
 
 func (r Rules) checkFunctions(names []string) error {
@@ -188,14 +150,6 @@ func (r Rules) checkFunctions(names []string) error {
 		}
 	}
 	return nil
-}
-
-// CheckSequence returns an error unless the user has one of some privileges on a sequence.
-func (u User) CheckSequence(schema *catalog.Schema, sequence catalog.NamedSequence, oneOf catalog.Privileges) error {
-	if role := u.Role(schema); role == nobody || schema.PrivilegesOn(role, sequence)&oneOf == 0 {
-		return denied("permission denied for sequence %s", sequence.Name)
-	}
-	return u.CheckScope(schema, schema.Scope(sequence.Record.Namespace), catalog.Usage)
 }
 
 func denied(format string, args ...any) error {

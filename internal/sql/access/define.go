@@ -3,7 +3,6 @@ package access
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -27,6 +26,7 @@ type definition struct {
 // define notes what a statement needs. It reports false if that is for superusers only.
 func (n *Needs) define(statement *pg.Node) bool {
 	syntax.Each(statement, func(call *pg.FuncCall) { n.lookUp(call.Funcname) }) // a stored call is not looked up again
+	syntax.Each(statement, n.lookUpType)
 	switch s := statement.Node.(type) {
 	case *pg.Node_CreateSchemaStmt, *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt,
 		*pg.Node_AlterEnumStmt, *pg.Node_CreateExtensionStmt, *pg.Node_AlterFunctionStmt, *pg.Node_CompositeTypeStmt:
@@ -130,8 +130,8 @@ func (n *Needs) checkOwned(user User, schema *catalog.Schema, options plan.Optio
 		err = cmp.Or(err, user.CheckOwns(schema, schema.Namespace(options.Path, name)))
 	}
 	for _, name := range n.referred {
-		if t := schema.Object(options.Find(schema, name)); t != nil && user.Privileges(schema, t) != catalog.AllPrivileges {
-			return denied("permission denied for table %s", t.Name)
+		if t := schema.Object(options.Find(schema, name)); t != nil {
+			err = cmp.Or(err, user.CheckReach(schema, t, Right{All: catalog.AllPrivileges}))
 		}
 	}
 	if n.cascades {
@@ -155,8 +155,8 @@ func (n *Needs) checkChildren(user User, schema *catalog.Schema, options plan.Op
 		}
 	}
 	for i := 0; i < len(tables); i++ {
-		if user.Privileges(schema, tables[i])&catalog.Truncate == 0 {
-			return denied("permission denied for table %s", tables[i].Name)
+		if err := user.CheckHas(schema, tables[i], Right{All: catalog.Truncate}); err != nil {
+			return err
 		}
 		for _, r := range schema.Dependents(tables[i].ID) {
 			if child := schema.TableByID(r.Child.ID); !slices.Contains(tables, child) {
@@ -165,32 +165,4 @@ func (n *Needs) checkChildren(user User, schema *catalog.Schema, options plan.Op
 		}
 	}
 	return nil
-}
-
-// CheckOwns returns an error unless the user may change an object, or that is nil.
-func (u User) CheckOwns(schema *catalog.Schema, t *catalog.Table) error {
-	if t != nil && !schema.Owns(u.Role(schema), t) {
-		return denied("must be owner of %s %s", strings.ToLower(t.Keyword()), t.Name)
-	}
-	return nil
-}
-
-// CheckScope returns an error unless the user has a privilege on a namespace or a database.
-func (u User) CheckScope(schema *catalog.Schema, scope *catalog.Table, privilege catalog.Privileges) error {
-	if scope == nil {
-		return denied("permission denied for a schema that is being made or dropped")
-	}
-	if u.Privileges(schema, scope)&privilege == 0 {
-		return denied("permission denied for %s %s", strings.ToLower(scope.Keyword()), scope.Name)
-	}
-	return nil
-}
-
-// CheckConnect returns an error unless a database exists, and the user may work in it.
-func (u User) CheckConnect(schema *catalog.Schema, name string) error {
-	database, err := plan.FindDatabase(schema, name)
-	if err != nil {
-		return err
-	}
-	return u.CheckScope(schema, database, catalog.Connect)
 }

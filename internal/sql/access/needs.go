@@ -14,13 +14,14 @@ import (
 // Needs are what a statement asks of its user. They depend on nothing but the statement's text.
 type Needs struct {
 	anyOne      bool // one of a relation's privileges is enough
+	isStored    bool // its names were looked up when it was stored
 	superuser   bool
 	ownPassword *roleSpec // the role that may run it although it is no superuser
 	relations   []relationUse
 	functions   []string // by bind.BuiltinName
 	withQueries []string
 
-	functionSchemas []string // that qualify the names of its functions
+	searched []string // the schemas that qualify the names of its functions and types
 	definition
 
 	columnRefs int // counts them as the tree is walked
@@ -76,6 +77,13 @@ func NeedsOf(statement *pg.Node) *Needs {
 	return n
 }
 
+// NeedsOfStored is NeedsOf for the query of a materialized view, whose owner needs no USAGE of the schemas that it names.
+func NeedsOfStored(statement *pg.Node) *Needs {
+	n := NeedsOf(statement)
+	n.isStored, n.searched = true, nil
+	return n
+}
+
 // lockPrivileges returns those of which LOCK TABLE needs one. The mode has the parser's number.
 func lockPrivileges(mode int32) catalog.Privileges {
 	const accessShare, rowExclusive = 1, 3
@@ -85,7 +93,7 @@ func lockPrivileges(mode int32) catalog.Privileges {
 	case rowExclusive:
 		return catalog.Insert | catalog.Update | catalog.Delete | catalog.Truncate
 	}
-	return catalog.Update | catalog.Delete | catalog.Truncate
+	return KeepWritersOut.OneOf
 }
 
 // walk notes what a part of a statement needs. Each relation that it names needs the given privileges.
@@ -102,6 +110,8 @@ func (n *Needs) walk(part proto.Message, privileges catalog.Privileges) {
 			n.functions = append(n.functions, name)
 		}
 		n.lookUp(node.Funcname)
+	case *pg.TypeName:
+		n.lookUpType(node)
 	case *pg.CommonTableExpr:
 		n.withQueries = append(n.withQueries, node.Ctename)
 	case *pg.IntoClause:
@@ -130,10 +140,21 @@ func (n *Needs) walk(part proto.Message, privileges catalog.Privileges) {
 	eachChild(part, func(child proto.Message) { n.walk(child, privileges) })
 }
 
-// lookUp notes the schema in the name of a function.
-func (n *Needs) lookUp(function []*pg.Node) {
-	if schema := bind.RelationName(function).Schemaname; schema != "" && !slices.Contains(n.functionSchemas, schema) {
-		n.functionSchemas = append(n.functionSchemas, schema)
+func (n *Needs) lookUpType(name *pg.TypeName) {
+	if name.PctType && len(name.Names) > 0 { // the last part is a column
+		n.lookUp(name.Names[:len(name.Names)-1])
+	} else {
+		n.lookUp(name.Names)
+	}
+}
+
+// lookUp notes the schema in a dotted name.
+func (n *Needs) lookUp(name []*pg.Node) {
+	if len(name) < 2 {
+		return
+	}
+	if schema := bind.RelationName(name).Schemaname; schema != "" && !slices.Contains(n.searched, schema) {
+		n.searched = append(n.searched, schema)
 	}
 }
 
@@ -149,7 +170,7 @@ func (n *Needs) insert(statement *pg.InsertStmt) {
 }
 
 // write walks a statement that writes to a target. The statement also reads the target if it names
-// a column anywhere but in its source, which cannot see the target.
+// a column anywhere but in its source or its WITH, which cannot see the target.
 func (n *Needs) write(statement proto.Message, target *pg.RangeVar, privileges catalog.Privileges, source *pg.Node) {
 	eachChild(statement, func(child proto.Message) {
 		if child == proto.Message(target) {
@@ -157,7 +178,7 @@ func (n *Needs) write(statement proto.Message, target *pg.RangeVar, privileges c
 		}
 		before := n.columnRefs
 		n.walk(child, catalog.Select)
-		if n.columnRefs > before && child != proto.Message(source) {
+		if _, isWith := child.(*pg.WithClause); n.columnRefs > before && child != proto.Message(source) && !isWith {
 			privileges |= catalog.Select
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access/password"
 	"ledgerline/internal/sql/plan"
@@ -82,11 +83,14 @@ func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleCha
 }
 
 // Grant translates GRANT and REVOKE into a change for each grantee.
-func Grant(statement *pg.GrantStmt, user User, schema *catalog.Schema, options plan.Options) (changes []catalog.RoleChange, err error) {
+func Grant(statement *pg.GrantStmt, user User, schema *catalog.Schema, options plan.Options, version wire.Version) (changes []catalog.RoleChange, err error) {
 	if statement.GrantOption {
 		return nil, pgerr.Unsupported("GRANT OPTION")
 	}
 	var change catalog.RoleChange
+	if role := user.Role(schema); !role.Superuser && version >= wire.V8 {
+		change.Grantor = new(role.Ref())
+	}
 	privileges := catalog.AllPrivileges
 	if statement.Objtype == pg.ObjectType_OBJECT_TABLE {
 		if privileges, err = PrivilegesOf(statement, catalog.AllPrivileges); err == nil {

@@ -40,9 +40,12 @@ func (c *Context) dispatchRoutine(tree *pg.Node) (command string, err error) {
 	case isRoutine(rename.GetRenameType()):
 		return "ALTER " + kindOf(rename.RenameType), c.renameRoutine(rename)
 	case isRoutine(owner.GetObjectType()):
-		return "ALTER " + kindOf(owner.ObjectType), c.changeRoutine(owner.Object, owner.ObjectType, func(t *catalog.Table) (err error) {
-			t.Owner, err = c.owner(owner.Newowner)
-			return err
+		return "ALTER " + kindOf(owner.ObjectType), c.changeRoutine(owner.Object, owner.ObjectType, func(t *catalog.Table) error {
+			heir, err := c.owner(owner.Newowner)
+			if err != nil {
+				return err
+			}
+			return c.transfer(t, heir)
 		})
 	case isRoutine(comment.GetObjtype()):
 		return "COMMENT", c.changeRoutine(comment.Object, comment.Objtype, func(t *catalog.Table) error {
@@ -200,6 +203,9 @@ func (c *Context) grantExecute(s *pg.GrantStmt) error {
 		return err
 	}
 	for _, t := range routines {
+		if err := c.checkNotFromOwner(s, grantees, t, t.Routine.Name); err != nil {
+			return err
+		}
 		r := *t.Routine
 		for _, role := range grantees {
 			r.Executors = slices.DeleteFunc(slices.Clone(r.Executors), func(id uint32) bool { return id == role.ID })

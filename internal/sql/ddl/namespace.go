@@ -253,7 +253,7 @@ func (c *Context) grantOnScopes(s *pg.GrantStmt) error {
 			return err
 		}
 		privileges, err := access.PrivilegesOf(s, t.Grantable())
-		if err != nil {
+		if err := cmp.Or(err, c.checkNotFromOwner(s, grantees, t, t.Name)); err != nil {
 			return err
 		}
 		c.Edit.Put(t.ChangeScope(func(scope *catalog.Scope) { scope.ACL = scope.ACL.With(grantees, privileges, s.IsGrant) }))

@@ -80,7 +80,7 @@ func (c *Context) grantOnTables(s *pg.GrantStmt) error {
 	if len(s.Objects) == 0 {
 		return nil
 	}
-	changes, err := access.Grant(s, c.User, c.Schema(), c.Options)
+	changes, err := access.Grant(s, c.User, c.Schema(), c.Options, c.Env.Version)
 	for i := 0; err == nil && i < len(changes); i++ {
 		err = c.Edit.ChangeRole(changes[i])
 	}

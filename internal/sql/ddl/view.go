@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -59,18 +60,16 @@ func (c *Context) createView(s *pg.ViewStmt) error {
 // defineView binds the query, and records what each name in it stands for.
 func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	view.View = &catalog.View{Renamed: len(s.Aliases) > 0}
-	var ownerRights bool // with which a restore makes a view of a user who is no superuser
 	for _, item := range s.Options {
 		option := item.GetDefElem()
-		flag := map[string]*bool{"security_barrier": &view.View.Barrier, "owner_rights": &ownerRights}[option.Defname]
-		if flag == nil {
+		if option.Defname != "security_barrier" {
 			return pgerr.Unsupported("the option %s of a view", option.Defname)
 		}
-		if *flag, err = plan.BoolOption(option); err != nil {
+		if view.View.Barrier, err = plan.BoolOption(option); err != nil {
 			return err
 		}
 	}
-	view.View.Checked = view.Owner != 0 || ownerRights
+	view.View.Checked = view.Owner != 0 && c.Env.Version < wire.V8
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
 	binder, instants, names := c.newTableBinder(), timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {

@@ -236,7 +236,7 @@ const LogMinDuration = "log_min_duration_statement"
 
 // logMinDuration is for superusers, as in PostgreSQL. Anyone else could fill the log, or keep out of it.
 func logMinDuration(v *Values, value string) (string, error) {
-	if v.text["is_superuser"] == "off" {
+	if !v.isSuperuser() {
 		return "", pgerr.New(pgerr.InsufficientPrivilege, "permission denied to set parameter %q", LogMinDuration)
 	}
 	if strings.TrimSpace(value) == "-1" {
@@ -341,7 +341,7 @@ func database(v *Values, value string) (string, error) {
 	if value == "" {
 		return "", errInvalid
 	}
-	if value != v.Planner.Path.DatabaseName() && v.text["is_superuser"] != "on" {
+	if value != v.Planner.Path.DatabaseName() && !v.isSuperuser() {
 		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.database"`)
 	}
 	v.Planner.Path.Database = value
@@ -350,7 +350,7 @@ func database(v *Values, value string) (string, error) {
 
 // unseenRoutines is for superusers, for the same reason.
 func unseenRoutines(v *Values, value string) (string, error) {
-	if value != "" && v.text["is_superuser"] != "on" {
+	if value != "" && !v.isSuperuser() {
 		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.unseen_routines"`)
 	}
 	v.Planner.Path.Unseen = value
@@ -360,7 +360,7 @@ func unseenRoutines(v *Values, value string) (string, error) {
 // impliedExtensions is for a restore, and so for superusers.
 func impliedExtensions(v *Values, value string) (string, error) {
 	value, err := flag(func(v *Values, on bool) { v.Planner.ImpliedExtensions = on })(v, value)
-	if v.Planner.ImpliedExtensions && v.text["is_superuser"] != "on" {
+	if v.Planner.ImpliedExtensions && !v.isSuperuser() {
 		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.implied_extensions"`)
 	}
 	return value, err
@@ -369,7 +369,7 @@ func impliedExtensions(v *Values, value string) (string, error) {
 // wideRows is for a restore, and so for superusers.
 func wideRows(v *Values, value string) (string, error) {
 	value, err := flag(func(v *Values, on bool) { v.WideRows = on })(v, value)
-	if v.WideRows && v.text["is_superuser"] != "on" {
+	if v.WideRows && !v.isSuperuser() {
 		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.wide_rows"`)
 	}
 	return value, err

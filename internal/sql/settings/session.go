@@ -29,7 +29,7 @@ func NewSession(node *Values, params map[string]string, superuser bool) (s Sessi
 	values.text["session_authorization"] = params["user"]
 	values.Planner.Path.User, values.Planner.Path.Database = params["user"], cmp.Or(params["database"], catalog.MainDatabaseName)
 	values.text["ledgerline.database"] = values.Planner.Path.Database
-	values.text["is_superuser"] = OnOff(superuser)
+	values.text["is_superuser"], values.isSuperuser = OnOff(superuser), func() bool { return superuser }
 
 	// options is a command line: -c name=value or --name=value, with spaces in a value escaped.
 	const escapedSpace = "\x00"
@@ -56,6 +56,9 @@ func NewSession(node *Values, params map[string]string, superuser bool) (s Sessi
 	}
 	return Session{Values: values, lasting: values, initial: values}, nil
 }
+
+// FollowRole has a new session ask, whenever it changes a setting for superusers, whether its user is one by then.
+func (s *Session) FollowRole(isSuperuser func() bool) { s.isSuperuser = isSuperuser }
 
 // Set changes a setting. If local is true, the change lasts only until DropLocal.
 func (s *Session) Set(name, value string, local bool) error {

@@ -56,7 +56,8 @@ type Values struct {
 	NoNotices             bool
 	NoWarnings            bool
 
-	text map[string]string // by name in lower case
+	text        map[string]string // by name in lower case
+	isSuperuser func() bool       // whether the user that changes a setting is one
 }
 
 // A setting checks a new value, sets the fields that follow from it, and returns it as SHOW gives it.
@@ -69,7 +70,7 @@ type setting struct {
 
 var (
 	byName   = map[string]*setting{}
-	defaults = &Values{text: map[string]string{}}
+	defaults = &Values{text: map[string]string{}, isSuperuser: func() bool { return true }}
 )
 
 func init() {
@@ -169,6 +170,16 @@ func CheckDefault(s catalog.Setting, cluster wire.Version) error {
 		return pgerr.Unsupported("the default %s = %s before every node has been upgraded", s.Name, s.Value).WithHint("Finish the upgrade.")
 	}
 	return err
+}
+
+// CheckOpenToAll returns an error if only a superuser may give a setting its value.
+func CheckOpenToAll(s catalog.Setting) error {
+	plain := *defaults
+	plain.isSuperuser = func() bool { return false }
+	if _, err := plain.With(s.Name, s.Value); pgerr.Is(err, pgerr.InsufficientPrivilege) {
+		return err
+	}
+	return nil
 }
 
 // Name returns the name of a setting as SHOW heads its column.

@@ -125,9 +125,9 @@ func listDefinitions(schema *catalog.Schema, system *plan.System, counters histo
 		d.addMemberships()
 	})
 	step(all, func(d *definitions) {
+		d.addOwnersAndComments(d.schema) // first, or a view's grantees could read it with the administrator's privileges
 		d.addGrants(d.schema)
 		d.addSequenceGrants()
-		d.addOwnersAndComments(d.schema)
 		d.addRoutineOptions(d.schema)
 		d.addScopeOptions()
 		d.addDefaultPrivileges()
@@ -348,8 +348,7 @@ func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) erro
 			kind, advice = "draft", "Spell out each * without the columns added_N in: "
 		}
 		if view.Materialized == nil {
-			rights := map[bool]string{true: ", owner_rights"}[view.View.Checked]
-			d.add(kind, view.FullName(), "%sCREATE VIEW %s WITH (security_barrier = %t%s) AS %s", advice, schema.Qualified(view.FullName()), view.View.Barrier, rights, query)
+			d.add(kind, view.FullName(), "%sCREATE VIEW %s WITH (security_barrier = %t) AS %s", advice, schema.Qualified(view.FullName()), view.View.Barrier, query)
 			d.addRoutinesAfter(view)
 			continue
 		}
@@ -459,7 +458,7 @@ func layoutOf(t *catalog.Table) string {
 func (d *definitions) addOwnersAndComments(schema *catalog.Schema) {
 	for _, t := range schema.Objects() {
 		statements := schema.Comments(t)
-		if owner := schema.OwnerOf(t); owner.Name != catalog.Administrator && (t.Sequence == nil || t.Sequence.OwnedBy == nil) {
+		if owner := schema.ListedOwner(t); owner.Name != catalog.Administrator && (t.Sequence == nil || t.Sequence.OwnedBy == nil) {
 			statements = append(statements, fmt.Sprintf("ALTER %s %s OWNER TO %s", t.Keyword(), schema.Qualified(t.FullName()), expr.QuoteIdentifier(owner.Name)))
 		}
 		if t.FullIdentity {

@@ -205,7 +205,7 @@ func (d *definitions) addTriggers(schema *catalog.Schema) {
 func (d *definitions) addRoutineOptions(schema *catalog.Schema) {
 	for _, t := range schema.Routines() {
 		name := t.Keyword() + " " + schema.Signature(t, schema.FullNamer)
-		statements := []string{"ALTER " + name + " OWNER TO " + expr.QuoteIdentifier(schema.OwnerOf(t).Name)}
+		statements := []string{"ALTER " + name + " OWNER TO " + expr.QuoteIdentifier(schema.ListedOwner(t).Name)}
 		if t.Comment != "" {
 			statements = append(statements, "COMMENT ON "+name+" IS "+expr.QuoteLiteral(t.Comment))
 		}

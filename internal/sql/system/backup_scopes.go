@@ -110,9 +110,6 @@ func assignment(setting catalog.Setting) string {
 	return expr.QuoteIdentifier(setting.Name) + " = " + cmp.Or(strings.Join(items, ", "), "''")
 }
 
-// valueSettings can change what a query returns, as can an application's own.
-var valueSettings = []string{"timezone", "search_path", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output", "default_text_search_config"}
-
 // usualSettings returns what must go before a query, for it to give what it does in a new session of the database.
 func (d *definitions) usualSettings() (statements string) {
 	everyone := d.schema.Role(catalog.Everyone)
@@ -121,9 +118,7 @@ func (d *definitions) usualSettings() (statements string) {
 	}
 	for _, database := range []catalog.TableID{0, d.database.ID} {
 		for _, setting := range everyone.Settings {
-			name := strings.ToLower(setting.Name)
-			isOwn := strings.Contains(name, ".") && !strings.HasPrefix(name, "ledgerline.")
-			if setting.Database == database && (isOwn || slices.Contains(valueSettings, name)) {
+			if setting.Database == database && setting.ChangesValues() {
 				statements += "SET LOCAL " + assignment(setting) + "; "
 			}
 		}

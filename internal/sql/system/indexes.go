@@ -32,7 +32,7 @@ var pgTables = &plan.Source{
 		no := datum.NewBool(false)
 		for _, t := range visibleTables(env) {
 			if t.Materialized == nil {
-				rows = append(rows, row{text(schemaOf(env).ScopeName(t.Namespace)), text(t.Name), text(schemaOf(env).OwnerOf(t).Name), datum.Null, datum.NewBool(len(indexesOf(t)) > 0), no, datum.NewBool(len(t.ForeignKeys) > 0 || schemaOf(env).IsReferenced(t.ID)), no})
+				rows = append(rows, row{text(schemaOf(env).ScopeName(t.Namespace)), text(t.Name), text(schemaOf(env).ListedOwner(t).Name), datum.Null, datum.NewBool(len(indexesOf(t)) > 0), no, datum.NewBool(len(t.ForeignKeys) > 0 || schemaOf(env).IsReferenced(t.ID)), no})
 			}
 		}
 		return rows, nil

@@ -66,6 +66,17 @@ func qualifyShadowedEnums(definitions []definition) {
 	}
 }
 
+var ownerRights = regexp.MustCompile(`(CREATE VIEW (?:[^"]|"[^"]*")+? WITH \(security_barrier = \w+), owner_rights\)`)
+
+// dropOwnerRights takes an option from the views of formats 6 and 7. It said what now holds for every view.
+func dropOwnerRights(definitions []definition) {
+	for i, d := range definitions {
+		if at := ownerRights.FindStringSubmatchIndex(d.Statement); at != nil && (d.Kind == "view" || d.Kind == "draft") {
+			definitions[i].Statement = d.Statement[:at[3]] + ")" + d.Statement[at[1]:]
+		}
+	}
+}
+
 var identityOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| (smallint|integer)( GENERATED [A-Z ]+ IDENTITY \((?:SEQUENCE NAME (?:\w+|(?:"[^"]*")+) )?)` +
 	`START WITH (-?\d+) INCREMENT BY (-?\d+) MINVALUE (-?\d+) MAXVALUE (-?\d+)`)
 

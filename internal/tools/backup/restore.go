@@ -78,6 +78,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	r := newRestore(c, links, through, fmt.Sprint(markerPrefix, through))
 	r.Definitions = definitions // whose tables are those of the full backup, and perhaps some more that were still empty
 	qualifyShadowedEnums(definitions)
+	dropOwnerRights(definitions)
 	tables := r.beforeRows()
 	for i, d := range tables {
 		if d.Kind == "table" {

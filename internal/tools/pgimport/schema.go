@@ -112,6 +112,11 @@ func (r *run) statementsOf(ctx context.Context, s stage) (settings, statements [
 			return nil, nil, err
 		}
 		for i, tree := range trees {
+			if create := tree.GetCreateFunctionStmt(); create != nil {
+				if texts[i], err = r.closingRoutine(ctx, texts[i], create); err != nil {
+					return nil, nil, err
+				}
+			}
 			if tree.GetVariableSetStmt() != nil || tree.GetSelectStmt() != nil {
 				settings = append(settings, texts[i])
 			} else if section == "pre-data" || stageOf(tree) == s {

@@ -37,6 +37,9 @@ func (s *snapshot) fillRoles(w *writer) {
 		}
 	}
 	add(databaseOwnerOID, s.roleName(databaseOwnerOID), false, false, false, false, "********", nil)
+	if dropped := s.owners[catalog.DroppedRole.ID]; dropped != nil {
+		add(dropped.ID, dropped.Name, false, false, false, false, "********", nil)
+	}
 }
 
 // fillAuthID shows the verifiers of passwords, which a backup needs.

@@ -75,7 +75,7 @@ func (s *snapshot) fillRoutines(w *writer) {
 		if strings.Trim(strings.Join(modes, ""), string(catalog.In)) == "" {
 			all, modes = nil, nil
 		}
-		add(uint32(t.ID), r.Name, namespaceOf(t.Namespace), roleOID(s.schema.OwnerOf(t)), languageOIDs[r.Language],
+		add(uint32(t.ID), r.Name, namespaceOf(t.Namespace), roleOID(s.schema.ListedOwner(t)), languageOIDs[r.Language],
 			datum.NewFloat(cmp.Or(r.Cost, 100)), datum.NewFloat(choose(r.Set, cmp.Or(r.Rows, 1000), 0)), variadic, choose(r.Procedure, "p", "f"),
 			r.Definer, r.Leakproof, r.Strict, r.Set, volatilities[r.Volatility], cmp.Or(r.Parallel, "u")[:1], len(inputs), defaults, r.Result.OID(),
 			inputs, all, modes, choose(strings.Join(names, "") != "", names, nil), s.bodyOf(t), choose(len(r.Settings) > 0, r.Settings, nil), s.routineACL(t))
@@ -84,7 +84,7 @@ func (s *snapshot) fillRoutines(w *writer) {
 
 // routineACL returns proacl, which is NULL while it is the default.
 func (s *snapshot) routineACL(t *catalog.Table) (items []string) {
-	r, owner := t.Routine, roleOID(s.schema.OwnerOf(t))
+	r, owner := t.Routine, roleOID(s.schema.ListedOwner(t))
 	for _, id := range r.Executors {
 		if role := s.roleByOID(id); role != nil && id != owner {
 			items = append(items, aclItem(role.Name, "X", s.roleName(owner)))
@@ -180,7 +180,7 @@ func (s *snapshot) addRoutines() {
 		}
 	}
 	for _, t := range s.routines() {
-		s.ownerOf(t) // whose name is then no secret
+		roleOID(s.schema.ListedOwner(t)) // whose name is then no secret
 	}
 }
 

@@ -125,6 +125,11 @@ func newSnapshot(from viewpoint, builtIn []*relation) *snapshot {
 	for _, t := range append(s.namespaces(), s.schema.Members(catalog.Cluster)...) {
 		s.ownerOf(t)
 	}
+	for _, t := range s.local.Routines() {
+		if s.schema.ActingOwner(t) == nil {
+			s.ownerOf(t)
+		}
+	}
 	if !own.Superuser {
 		s.addGrantees(own)
 	}
@@ -192,10 +197,14 @@ func (s *snapshot) nameOf(r *relation) string { return s.qualify(r.namespace, r.
 func roleOID(role *catalog.Role) uint32 { return cmp.Or(role.ID, AdministratorOID) }
 
 func (s *snapshot) ownerOf(t *catalog.Table) uint32 {
-	if s.owners[t.Owner] == nil {
-		s.owners[t.Owner] = s.schema.OwnerOf(t)
+	owner := s.owners[t.Owner]
+	if owner == nil || t.Owner == catalog.DroppedRole.ID {
+		owner = s.schema.ListedOwner(t)
+		if owner.ID == t.Owner || owner == catalog.DroppedRole { // what stands for a dropped role depends on the object
+			s.owners[owner.ID] = owner
+		}
 	}
-	return roleOID(s.owners[t.Owner])
+	return roleOID(owner)
 }
 
 // roleName returns "" if the user may not know the name. That of a visible object's owner is no secret.

@@ -96,7 +96,7 @@ SELECT current_database() AS sequence_catalog, information_schema._pg_schema_nam
     2 AS numeric_precision_radix, 0 AS numeric_scale, seqstart::varchar AS start_value, seqmin::varchar AS minimum_value,
     seqmax::varchar AS maximum_value, seqincrement::varchar AS increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS cycle_option
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
-WHERE NOT EXISTS (SELECT FROM pg_depend WHERE objid = seqrelid AND deptype = 'i');
+WHERE NOT EXISTS (SELECT FROM pg_depend WHERE objid = seqrelid AND deptype = 'i') AND has_sequence_privilege(seqrelid, 'SELECT, UPDATE, USAGE');
 
 -- The standard counts NOT NULL as a check constraint, whose name is made of the numbers of its schema, table and column.
 CREATE VIEW information_schema.table_constraints AS
