@@ -5,8 +5,9 @@ import "testing"
 func TestReadersTrustNothingFromBeforeAMissedVersion(t *testing.T) {
 	const table = 7
 	role := &Role{ID: 1, Name: "guest", Grants: map[TableID]Privileges{table: Select}}
+	public := &Table{ID: PublicRecord, Scope: &Scope{ACL: ACL{Everyone: Usage}}}
 	version := func(n uint64) *Schema {
-		return &Schema{Version: n, roles: map[string]*Role{role.Name: role}, tables: map[TableID]*Table{table: {ID: table}}}
+		return &Schema{Version: n, roles: map[string]*Role{role.Name: role}, tables: map[TableID]*Table{table: {ID: table}, PublicRecord: public}}
 	}
 	var readers *Readers
 	readers, _ = readers.Next(version(1), 100)
