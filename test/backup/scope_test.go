@@ -34,7 +34,7 @@ func TestSchemasAndDatabasesAreRestored(t *testing.T) {
 	}
 	const definitions = "SELECT statement FROM ledgerline.definitions ORDER BY 1"
 	want, dir := conn.Rows(definitions), t.TempDir()
-	for _, part := range []string{"UNLOGGED", "EXCLUDE", "GRANT staff", "Asia/Tokyo", "'a b', '$user'", "DEFAULT PRIVILEGES", "CREATEDB", "owner_rights", "REVOKE CONNECT", "'mine'"} {
+	for _, part := range []string{"UNLOGGED", "EXCLUDE", "GRANT staff", "Asia/Tokyo", "'a b', '$user'", "DEFAULT PRIVILEGES", "CREATEDB", "VIEW public.v OWNER TO shop", "REVOKE CONNECT", "'mine'"} {
 		if !strings.Contains(strings.Join(want, ""), part) {
 			t.Errorf("no definition has %s", part)
 		}
