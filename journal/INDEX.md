@@ -1361,6 +1361,7 @@ This page is generated. [README.md](README.md) says how.
 | [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current, but for `slow` and the exit status, which [5066](5066-five-incidents.md) has |
 | [5065](5065-where-a-statements-time-goes.md) | Each connection adds up its waits, and each minute keeps a weighted few | current |
 | [5066](5066-five-incidents.md) | Five incidents, and what makes a node slow | current. It replaces two rows of [5060](5060-name-the-culprit.md): when the cluster is degraded, and where `slow` is |
+| [6400](6400-a-view-or-code-acts-as-its-present-owner.md) | A view or code acts with its present owner's rights, and an unknown owner has none | current |
 
 ### Bugs that independent checks found
 
@@ -1392,6 +1393,22 @@ This page is generated. [README.md](README.md) says how.
 | [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
+| [6401](6401-an-expiry-ran-a-users-trigger-as-the-superuser.md) | An expiry ran a user's trigger as the superuser | current |
+| [6402](6402-a-loaded-view-read-any-table.md) | A view that was loaded for a user read any table | current |
+| [6403](6403-a-superuser-lifted-the-check-of-a-view.md) | A superuser lifted the check of a user's view | current |
+| [6404](6404-a-restore-ran-a-dropped-users-code.md) | A restore ran a dropped user's code as the superuser | current |
+| [6405](6405-a-restore-refreshed-a-users-view.md) | A restore refreshed a user's view as the superuser | current |
+| [6406](6406-an-import-opened-a-definer-function.md) | An import opened a SECURITY DEFINER function to everyone | current |
+| [6407](6407-an-expiry-ignored-search-path.md) | An expiry ignored the database's search_path | current |
+| [6408](6408-an-old-snapshot-preceded-the-right.md) | An old snapshot showed rows from before the right to them | current |
+| [6409](6409-a-former-owner-kept-its-grants.md) | A former owner kept its grants | current |
+| [6410](6410-ddl-needed-no-usage.md) | DDL and enums needed no USAGE of the schema | current |
+| [6411](6411-a-block-granted-a-lost-table.md) | An open block granted a table that it had lost | current |
+| [6412](6412-a-fill-locked-a-parent.md) | A fill locked a parent that its user might not use | current |
+| [6413](6413-a-user-set-a-superusers-setting.md) | A user set what only a superuser may | current |
+| [6414](6414-a-cursor-read-on-after-a-revoke.md) | A cursor read on after a REVOKE | current |
+| [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
+| [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
 
 ## Fault tests and the checker
 
