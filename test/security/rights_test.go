@@ -175,7 +175,7 @@ var rightsScripts = map[string]string{
 		admin: INSERT INTO parent VALUES (1) => 55P03
 		bob: ROLLBACK
 		ann: BEGIN; INSERT INTO child SELECT 0 FROM generate_series(1, 1000)
-		admin: RESET lock_timeout; INSERT INTO parent VALUES (1)
+		admin: SET lock_timeout = '20s'; INSERT INTO parent VALUES (1)
 		ann: COMMIT`,
 
 	"a superuser's settings": `
