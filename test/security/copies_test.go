@@ -96,6 +96,7 @@ func TestTheViewsOfFormat7GetTheirOwnersRights(t *testing.T) {
 		t.Fatal(err)
 	}
 	old.Upgrade()
+	old.Restart()
 	for _, n := range []*testcluster.Node{old, target} {
 		for _, view := range []string{"loaded", "made"} {
 			n.ConnectAs("ann", "ledgerline").Fails(pgerr.InsufficientPrivilege, "TABLE "+view)
