@@ -124,3 +124,27 @@ func TestTheClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 		t.Errorf("%d nodes are registered, so one that was refused is among them", got)
 	}
 }
+
+// A removed node stops when it sees the version rise, but that may be late, as after a pause.
+func TestARemovedOldNodeGetsNoSchemaOfTheNewFormat(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Flags: []string{"--lease", "2s"}})
+	removed := c.Add(c.Node(1))
+	removed.Restart()
+	for _, n := range c.Nodes[:3] {
+		upgrade(n)
+	}
+	conn, stale := c.Node(1).Connect(), removed.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
+	stopping := removed.Point("control.left-behind")
+	stopping.Hold()
+	testcluster.Eventually(t, "node 4 to be removed", func() error { return conn.Try("SELECT ledgerline.drain_node(4), ledgerline.remove_node(4)") })
+	stopping.AwaitHeld()
+	conn.Do("ALTER TABLE t ADD n int")
+	stale.Do("SET statement_timeout = '1s'")
+	if err := stale.Try("INSERT INTO t (id) VALUES (1)"); err == nil || conn.Int("SELECT count(*) FROM t") > 0 {
+		t.Errorf("the removed node has written under a schema of the new format: %v", err)
+	}
+	stopping.Release()
+	removed.AwaitExit()
+}

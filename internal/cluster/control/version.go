@@ -18,7 +18,8 @@ import (
 // that has not been removed supports it, because two etcd transactions exclude
 // each other: a node registers only if the version is still the one that it
 // checked, and the version rises only if no node has registered since the
-// registry was read.
+// registry was read. A removed node may still be running. It cannot load a
+// later version of the catalog, since each has a StampOp.
 const (
 	versionKey = "cluster-version"
 
@@ -52,6 +53,7 @@ func (p *Plane) FollowVersion(ctx context.Context, dir string) {
 				continue
 			}
 			if err := wire.Supported().Check("the cluster", version); err != nil {
+				fault.Reach("control.left-behind")
 				p.failed <- err
 				stop()
 				return
@@ -110,6 +112,19 @@ func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) b
 	unchanged := clientv3.Compare(clientv3.ModRevision(nodesPrefix), "<", registry.Header.Revision+1).WithPrefix()
 	_, err = p.Txn(ctx).If(unchanged, versionIs(current)).Then(putJSON(versionKey, common)).Commit()
 	return err
+}
+
+// StampOps bounds what a StampOp takes of a transaction's operations: one, and one for each level of its nesting.
+const StampOps = 1 + int(wire.Newest+1-wire.V7)
+
+// StampOp returns the write that gives a key the cluster version as its value, from wire.V8 on. etcd chooses the
+// value, since this node's Version may lag behind that of a node which has asked for the rest of the transaction.
+func StampOp(key string) clientv3.Op {
+	var otherwise []clientv3.Op
+	for v := wire.V8; v <= max(wire.Supported().Newest, wire.V8); v++ {
+		otherwise = []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{versionIs(v)}, []clientv3.Op{putJSON(key, v)}, otherwise)}
+	}
+	return otherwise[0]
 }
 
 func versionIs(v wire.Version) clientv3.Cmp {

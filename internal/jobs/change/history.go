@@ -102,7 +102,7 @@ func (p *publisher) withFormers(ctx context.Context, version []clientv3.Op, form
 		for _, op := range joined {
 			size += len(op.KeyBytes()) + len(op.ValueBytes())
 		}
-		if len(joined) > etcdclient.MaxTxnOps || size > batchBytes {
+		if len(joined)+catalog.FixedOps > etcdclient.MaxTxnOps || size > batchBytes {
 			return p.whileCurrent(ctx)(ops...)
 		}
 		version = joined

@@ -114,7 +114,7 @@ func (p *publisher) prepare(ctx context.Context) error {
 
 // gather adds the waiting proposals to the batch, in order of arrival.
 func (p *publisher) gather(batch []*proposal, limit int) []*proposal {
-	size, ops := batch[0].job.transitionBytes(p.schema), 1+batch[0].job.transitionOps()
+	size, ops := batch[0].job.transitionBytes(p.schema), catalog.FixedOps+batch[0].job.transitionOps()
 	for more := true; more && len(batch) < limit && size < batchBytes; {
 		select {
 		case next := <-p.proposals:

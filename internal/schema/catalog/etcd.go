@@ -26,6 +26,10 @@ const (
 	tablePrefix = prefix + "tables/"
 	dropPrefix  = prefix + "drops/"
 	rolePrefix  = prefix + "roles/"
+	// Every version also writes the cluster version to formatKey, and a binary that does not support that format cannot
+	// load the version. So a node that has been removed to end an upgrade, and still runs or wakes, gets no lease on a
+	// schema that it would misread. A binary from before wire.V8 takes the number for a table, which it cannot decode.
+	formatKey = prefix + "format"
 )
 
 type head struct {
@@ -50,6 +54,9 @@ func IsCurrent(version uint64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.Version(headKey), "=", int64(version-firstVersion))
 }
 
+// FixedOps is what every version takes of a transaction's operations, whatever it changes.
+const FixedOps = 1 + control.StampOps
+
 // Ops returns the writes that publish the edit. They belong in one transaction
 // that checks IsCurrent for the version before.
 func (e *Edit) Ops() ([]clientv3.Op, error) {
@@ -57,7 +64,7 @@ func (e *Edit) Ops() ([]clientv3.Op, error) {
 	if err != nil {
 		return nil, err
 	}
-	ops := []clientv3.Op{clientv3.OpPut(headKey, string(value))}
+	ops := []clientv3.Op{clientv3.OpPut(headKey, string(value)), control.StampOp(formatKey)}
 	for _, id := range slices.Sorted(maps.Keys(e.setvals)) {
 		ops = append(ops, e.setvals[id].write())
 	}
@@ -127,6 +134,12 @@ func (s *Schema) apply(change control.Change) error {
 		at, err := strconv.ParseInt(string(change.Value), 10, 64)
 		s.drops[dropped] = base.Timestamp(at)
 		return err
+	case change.Key == formatKey:
+		var format wire.Version
+		if err := json.Unmarshal(change.Value, &format); err != nil {
+			return err
+		}
+		return wire.Supported().Check("the catalog", format)
 	case change.Key == headKey:
 		var h head
 		err := json.Unmarshal(change.Value, &h)
