@@ -327,6 +327,7 @@ func (s *privateStatement) applyDDL(env *expr.Env, schema *catalog.Schema, notic
 	edit := s.block.editPrivately(env.Context, schema)
 	c := s.ddlContext(env, edit, notice)
 	c.SettingValue, c.Parameters, c.Variables = s.variables.clauseValue, s.portal.target.Parameters, s.portal.target.query.variables
+	c.Text = s.portal.target.query.text
 	tree := s.portal.target.query.tree
 	if s.isRoleChange(tree, schema) {
 		command, err := s.changeRoles(edit, tree, notice)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"regexp"
 	"time"
 
 	"ledgerline/internal/base/pgerr"
@@ -68,6 +69,21 @@ func (t *Table) ExpiryOptions() (options [][2]string) {
 		options = append(options, [2]string{"ttl_paused", "true"})
 	}
 	return options
+}
+
+// AsComment returns the form in which a dump has an Expiry, beside its column. PostgreSQL ignores it.
+func (e *Expiry) AsComment() string {
+	return fmt.Sprintf("/* ledgerline: ttl = '%s', ttl_interval = '%s' */", e.After, e.Every)
+}
+
+var expiryComment = regexp.MustCompile(`/\* ledgerline: ttl = '([^']*)', ttl_interval = '([^']*)' \*/`)
+
+// ExpiryInComment returns the unchecked intervals of an AsComment within a statement, if it has one.
+func ExpiryInComment(statement string) (after, every string, found bool) {
+	if parts := expiryComment.FindStringSubmatch(statement); parts != nil {
+		return parts[1], parts[2], true
+	}
+	return "", "", false
 }
 
 // CheckExpiry fails unless the table's Expiry, if it has one, has a column that holds a time.

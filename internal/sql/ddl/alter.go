@@ -140,8 +140,9 @@ func (a *alterer) apply(command *pg.AlterTableCmd) error {
 		return a.transfer(a.table, owner)
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		return a.setTableOptions(a.table, command.Def.GetList().Items, command.Subtype == pg.AlterTableType_AT_ResetRelOptions)
-	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression,
-		pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions:
+	case pg.AlterTableType_AT_SetOptions:
+		return a.onColumn(command, a.setColumnOptions)
+	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression, pg.AlterTableType_AT_ResetOptions:
 		return a.onColumn(command, func(int, *pg.AlterTableCmd) error { return nil }) // they only tune PostgreSQL
 	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser:
 		return enableTriggers(a.table, command.Name, true)

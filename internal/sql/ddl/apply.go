@@ -22,6 +22,7 @@ type Context struct {
 	Options plan.Options
 	User    access.User
 	Notice  func(*pgerr.Error)
+	Text    string // of the statement, with the comments that its tree lacks
 
 	System    *plan.System       // for a view's query
 	Sequences *catalog.Sequences // for ALTER SEQUENCE, which has to know the last value

@@ -47,6 +47,23 @@ func (c *Context) setTableOptions(t *catalog.Table, options []*pg.Node, reset bo
 	return t.CheckExpiry()
 }
 
+// setColumnOptions ignores them, but for the expiry that a dump has in a comment. That begins paused, as after a
+// restore, because the foreign keys and the triggers that would keep rows, or act on their deletion, come later.
+func (a *alterer) setColumnOptions(_ int, command *pg.AlterTableCmd) error {
+	after, every, found := catalog.ExpiryInComment(a.Text)
+	if !found {
+		return nil
+	}
+	var options []*pg.Node
+	for _, option := range [][2]string{{"ttl_column", command.Name}, {"ttl", after}, {"ttl_interval", every}, {"ttl_paused", "true"}} {
+		if option[1] != "" {
+			options = append(options, pg.MakeSimpleDefElemNode(option[0], pg.MakeStrNode(option[1]), -1))
+		}
+	}
+	a.Notice(pgerr.New(pgerr.Warning, "the rows of %q expire only after ALTER TABLE ... RESET (ttl_paused)", a.table.Name).WithHint("Run that once the dump is loaded."))
+	return a.setTableOptions(a.table, options, false)
+}
+
 func setExpiryOption(t *catalog.Table, e *catalog.Expiry, option *pg.DefElem, reset bool) (err error) {
 	switch option.Defname {
 	case "ttl_column":

@@ -228,7 +228,7 @@ func columnsOf(system *plan.System, name string) []plan.Column {
 // snapshot returns what the session of a statement sees.
 func (c *Catalog) snapshot(env *expr.Env) *snapshot {
 	session := env.Session.(Session)
-	return c.snapshotFrom(viewpoint{session.CatalogSchema(), session.User(), session.Path(), c.system})
+	return c.snapshotFrom(viewpoint{session.CatalogSchema(), session.User(), session.Path(), c.system, isDumping(session)})
 }
 
 func (c *Catalog) snapshotFrom(key viewpoint) *snapshot {

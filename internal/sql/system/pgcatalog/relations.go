@@ -21,16 +21,16 @@ func (s *snapshot) fillClass(w *writer) {
 	for _, r := range s.relations {
 		add(r.oid, s.persistence(r), r.name, r.namespace, r.owner, choose(r.index != nil && r.index.Inverted(), ginMethod, methods[r.kind]), choose(r.kind == viewKind, 0, r.oid), r.kind, r.attributeCount(), r.count(checkConstraint),
 			r.hasIndexes, r.kind == viewKind || r.kind == materializedKind, s.hasTriggers(r), r.replicaIdentity(),
-			r.kind != materializedKind || !r.table.Unpopulated, s.acl(r), r.options())
+			r.kind != materializedKind || !r.table.Unpopulated, s.acl(r), s.options(r))
 	}
 }
 
-// options returns reloptions, from which pg_dump writes a view's WITH clause.
-func (r *relation) options() any {
+// options returns reloptions, from which pg_dump writes a view's WITH clause. It gets a table's expiry from columnOptions.
+func (s *snapshot) options(r *relation) any {
 	if r.kind == viewKind && r.table != nil && r.table.View.Barrier {
 		return []string{"security_barrier=true"}
 	}
-	if r.kind == tableKind && r.table != nil && r.table.Expiry != nil {
+	if r.kind == tableKind && r.table != nil && r.table.Expiry != nil && !s.dumping {
 		var options []string
 		for _, option := range r.table.ExpiryOptions() {
 			options = append(options, option[0]+"="+option[1])
@@ -59,7 +59,7 @@ func (r *relation) attributes(yield func(int, *catalog.Column) bool) {
 var identityCodes = map[catalog.Identity]string{catalog.IdentityAlways: "a", catalog.IdentityByDefault: "d"}
 
 func (s *snapshot) fillAttributes(w *writer) {
-	add := w.columns("attrelid attname atttypid attlen attnum attndims atttypmod attbyval attalign attstorage attnotnull atthasdef attidentity attgenerated attcollation")
+	add := w.columns("attrelid attname atttypid attlen attnum attndims atttypmod attbyval attalign attstorage attnotnull atthasdef attidentity attgenerated attcollation attoptions")
 	addDropped := w.columns("attrelid attname attnum attisdropped attstattarget attlen attbyval atttypmod attalign attstorage")
 	for _, r := range s.relationsFor(w, "attrelid") {
 		for i, column := range r.columns[:r.attributeCount()] {
@@ -73,7 +73,7 @@ func (s *snapshot) fillAttributes(w *writer) {
 				collation = choose[uint32](column.Collation == "C", cCollation, cCollation+1)
 			}
 			add(r.oid, column.Name, t.oid, t.length, i+1, choose(column.Type.Array, 1, 0), int(column.Type.Typmod()), t.byValue(), t.alignment(), t.storage(),
-				column.NotNull, hasDefault(column), identityCodes[column.Identity], choose(column.Generated != nil, "s", ""), collation)
+				column.NotNull, hasDefault(column), identityCodes[column.Identity], choose(column.Generated != nil, "s", ""), collation, s.columnOptions(r, i))
 		}
 	}
 }

@@ -75,6 +75,8 @@ type viewpoint struct {
 	user   access.User
 	path   catalog.Path
 	system *plan.System
+
+	dumping bool // see dump.go
 }
 
 // A snapshot has the objects that can be seen from a viewpoint. Only its cache of rows ever changes.
@@ -122,6 +124,9 @@ func newSnapshot(from viewpoint, builtIn []*relation) *snapshot {
 	s.addObjects()
 	s.addMissingEnums()
 	s.addRoutines()
+	if s.dumping {
+		s.addStandIns()
+	}
 	for _, t := range append(s.namespaces(), s.schema.Members(catalog.Cluster)...) {
 		s.ownerOf(t)
 	}
