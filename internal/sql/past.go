@@ -139,6 +139,7 @@ func (c *pastCopy) connect() (s *copySession, err error) {
 		return nil, err
 	}
 	s.settings.Planner.Path = c.caller.settings.Planner.Path
+	s.settings.Planner.NoDefaultPrivileges = true // they could open the copy of a table that is closed
 	return s, nil
 }
 

@@ -33,7 +33,7 @@ func (c *Context) newSequenceACL(namespace catalog.TableID) *catalog.ACL {
 	if c.Env.Version < wire.V7 {
 		return nil
 	}
-	return c.Schema().NewSequenceACL(c.User.Role(c.Schema()), namespace)
+	return c.Schema().NewSequenceACL(c.creator(), namespace)
 }
 
 // grantOnSequences runs a statement for which GrantsSequences holds.

@@ -68,7 +68,15 @@ func (c *Context) finishCreating(id catalog.TableID, name *pg.RangeVar, onCommit
 		t.Unlogged = true
 		c.Edit.Put(t)
 	}
-	return c.Edit.GrantDefaults(c.User.Role(c.Schema()), t)
+	return c.Edit.GrantDefaults(c.creator(), t)
+}
+
+// creator returns the role whose default privileges a new object gets.
+func (c *Context) creator() *catalog.Role {
+	if c.Options.NoDefaultPrivileges {
+		return new(catalog.Role)
+	}
+	return c.User.Role(c.Schema())
 }
 
 // Drop removes a temporary table, with what depends on it.

@@ -114,6 +114,7 @@ type Options struct {
 	Path                                    catalog.Path
 	ForwardReferences                       bool // a dump is being loaded: a view's literal may name what does not exist yet
 	ImpliedExtensions                       bool // every extension counts as created, as it did before wire.V7
+	NoDefaultPrivileges                     bool // a backup is being restored: new objects get only the privileges that it has
 	Styles                                  datum.Styles
 	Encoding                                *charset.Charset // the client's, and so that of a COPY
 	Zone                                    *time.Location

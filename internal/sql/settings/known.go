@@ -72,6 +72,7 @@ var known = []setting{
 	{name: "ledgerline.unseen_routines", apply: unseenRoutines},
 	{name: "ledgerline.implied_extensions", initial: "off", apply: impliedExtensions},
 	{name: "ledgerline.wide_rows", initial: "off", apply: wideRows},
+	{name: "ledgerline.no_default_privileges", initial: "off", apply: flag(func(v *Values, on bool) { v.Planner.NoDefaultPrivileges = on })},
 	{name: "ledgerline.past_definitions", initial: "off", apply: flag(func(v *Values, on bool) { v.PastDefinitions = on })},
 	{name: "ledgerline.copy_paced", initial: "off", apply: flag(func(v *Values, on bool) { v.CopyPaced = on })},
 

@@ -272,6 +272,9 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 			created.Checks[i].Expr = d.pastRivals(check.Expr)
 		}
 		for slot, column := range t.Columns {
+			if column.Written != nil { // which a later change of the column's type starts from
+				created.Columns[slot].Default = column.Written
+			}
 			created.Columns[slot].Default, created.Columns[slot].Generated = d.pastRivals(created.Columns[slot].Default), d.pastRivals(column.Generated)
 			if drawsFromIdentity(schema, column.Default) {
 				created.Columns[slot].Default = nil
