@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/knownbug"
 )
 
 func TestAMomentBeforeASequenceTurnsHasItAsItWas(t *testing.T) {
@@ -36,4 +37,21 @@ func TestAMomentBeforeATurnCommitsRepeatsNoValue(t *testing.T) {
 	conn.Do("DROP TABLE t; DROP SEQUENCE s")
 	restoreWhole(t, chain)
 	expect(t, conn, "SELECT nextval('s') > 50", "t")
+}
+
+func TestKnownBugASequenceThatSpinsIsRestoredInItsNextLap(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE SEQUENCE s MAXVALUE 10 CYCLE")
+	const draw = "SELECT count(nextval('s')) FROM generate_series(1, %d)"
+	conn.Do(fmt.Sprintf(draw, 1108)) // more reservations than are recorded at once
+	chain.At = conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do(fmt.Sprintf(draw, 3))
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP SEQUENCE s")
+	restoreWhole(t, chain)
+	var bug error
+	if next := conn.Int("SELECT nextval('s')"); next < 9 {
+		bug = fmt.Errorf("a sequence that had given 8 goes on with %d", next)
+	}
+	knownbug.Intermittent(t, bug)
 }

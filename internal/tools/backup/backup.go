@@ -49,7 +49,7 @@ type backup struct {
 	*manifest
 	files place.Place
 
-	mu         sync.Mutex // guards the parts' contents, and partsDone
+	mu         sync.Mutex // guards the parts' files and contents, and partsDone
 	partsDone  int64
 	rowsCopied atomic.Int64
 }
@@ -130,7 +130,7 @@ func (c *cluster) takeFull(ctx context.Context, files place.Place, later bool, c
 	if err != nil {
 		return nil, err
 	}
-	if err := writeManifest(ctx, files, manifestFile, b.manifest); err != nil {
+	if err := finishLink(ctx, files, b.manifest); err != nil {
 		return nil, err
 	}
 	b.release(ctx)
@@ -159,7 +159,7 @@ const mainDatabase = "ledgerline"
 // resume fails unless the cluster still has the snapshot of an earlier run.
 func (b *backup) resume(ctx context.Context) error {
 	var database string // elsewhere the plan's names would mean other tables
-	if err := b.scan(ctx, "SELECT current_database()", &database); err != nil {
+	if err := b.scan(ctx, "SELECT pg_catalog.current_database()", &database); err != nil {
 		return err
 	} else if database != mainDatabase {
 		return fmt.Errorf("a backup is of the whole cluster: connect to database %q", mainDatabase)
@@ -201,7 +201,7 @@ func (b *backup) plan(ctx context.Context) error {
 		indexes, err := collect[struct {
 			Table string
 			Bytes int64
-		}](ctx, conn, "SELECT table_name, max(bytes) FROM ledgerline.indexes GROUP BY 1")
+		}](ctx, conn, "SELECT table_name, pg_catalog.max(bytes) FROM ledgerline.indexes GROUP BY 1")
 		for _, index := range indexes {
 			sizes[index.Table] = index.Bytes
 		}
@@ -249,7 +249,7 @@ func (c *cluster) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest,
 	} else if err := conn.QueryRow(ctx, "SELECT ledgerline.losses()").Scan(&m.Losses); err != nil {
 		return err
 	}
-	const isRecorded = "SELECT coalesce(max(cluster_version), 0) >= $1 FROM ledgerline.nodes"
+	const isRecorded = "SELECT coalesce(pg_catalog.max(cluster_version), 0) >= $1 FROM ledgerline.nodes"
 	if err := conn.QueryRow(ctx, isRecorded, int(wire.V7)).Scan(&m.Recorded); err != nil && !inClass(err, badName) {
 		return err
 	}
@@ -259,7 +259,7 @@ func (c *cluster) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest,
 		}
 		m.TakenAt = time.Now()
 		if c.Incremental { // a restore to a moment needs it exactly, and by the clock that the application has seen
-			const exactly = "SELECT now() - (ledgerline.timestamp_at(now()) - ledgerline.snapshot()) / 1000 * interval '1 us'"
+			const exactly = "SELECT pg_catalog.now() - (ledgerline.timestamp_at(pg_catalog.now()) - ledgerline.snapshot()) / 1000 * interval '1 us'"
 			if err := conn.QueryRow(ctx, exactly).Scan(&m.TakenAt); err != nil {
 				return err
 			}
@@ -337,12 +337,12 @@ func (b *backup) adoptFinishedParts(ctx context.Context) error {
 	for line := range bytes.Lines(text) {
 		var p part
 		if json.Unmarshal(line, &p) == nil {
-			finished[p.File] = p
+			finished[plannedName(p.File)] = p
 		}
 	}
 	for i, planned := range b.Parts {
 		if p, ok := finished[planned.File]; ok && p.check(ctx, b.files) == nil {
-			b.Parts[i].contents = p.contents
+			b.Parts[i].File, b.Parts[i].contents = p.File, p.contents
 			b.partsDone++
 			b.rowsCopied.Add(p.Rows)
 		}
@@ -372,9 +372,11 @@ func (b *backup) leaderOf(p *part) int64 {
 }
 
 func (b *backup) copyPart(ctx context.Context, p *part) error {
+	var name string
 	var written contents
 	err := b.do(ctx, b.leaderOf(p), func(ctx context.Context, conn *pgx.Conn) error {
-		return b.files.Write(ctx, p.File, func(file io.Writer) (err error) {
+		name = uploadName(b.files, p.File)
+		return b.files.Write(ctx, name, func(file io.Writer) (err error) {
 			written, err = b.copyRows(ctx, conn, p, file)
 			return err
 		})
@@ -384,7 +386,7 @@ func (b *backup) copyPart(ctx context.Context, p *part) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	p.contents = written
+	p.File, p.contents = name, written
 	b.partsDone++
 	return nil
 }

@@ -65,6 +65,7 @@ type cluster struct {
 	leaders []admin.Shard
 	nodes   []*node // the operator's DSNs, and then every node at its advertised address
 	board   *progress.Board
+	fence   *fence // of a restore that has begun
 	stop    func()
 }
 
@@ -73,7 +74,7 @@ type node struct {
 	id int64 // 0 for one of the operator's DSNs
 
 	mu     sync.Mutex
-	idle   []*pgx.Conn
+	idle   []*session
 	alive  context.Context // ends when the node falls silent
 	silent context.CancelCauseFunc
 }
@@ -197,8 +198,8 @@ func (c *cluster) do(ctx context.Context, preferred int64, s step) error {
 	}
 }
 
-func (c *cluster) try(ctx context.Context, n *node, s step) (err error) {
-	var conn *pgx.Conn
+func (c *cluster) try(ctx context.Context, n *node, s step) error {
+	var conn *session
 	n.mu.Lock()
 	alive := n.alive
 	if last := len(n.idle) - 1; last >= 0 {
@@ -209,12 +210,19 @@ func (c *cluster) try(ctx context.Context, n *node, s step) (err error) {
 	defer cancel()
 	defer context.AfterFunc(alive, cancel)()
 	if conn == nil {
-		if conn, err = c.connect(ctx, n); err != nil {
+		fresh, err := c.connect(ctx, n)
+		if err != nil {
 			return errors.Join(context.Cause(alive), err)
 		}
+		conn = &session{Conn: fresh}
 	}
-	if err := s(ctx, conn); err != nil {
+	if err := c.fence.admit(ctx, conn); err != nil {
+		conn.PgConn().Conn().Close()
+		return errors.Join(context.Cause(alive), err)
+	}
+	if err := s(ctx, conn.Conn); err != nil {
 		conn.PgConn().Conn().Close() // it may be in any state
+		c.fence.noteFailure(conn, err)
 		return errors.Join(context.Cause(alive), err)
 	}
 	n.mu.Lock()
@@ -253,6 +261,9 @@ func (c *cluster) connect(ctx context.Context, n *node) (*pgx.Conn, error) {
 		}
 		if err == nil {
 			err = turnOn(ctx, conn, "ledgerline.wide_rows") // for the rows that new columns have taken past the limit
+		}
+		if err == nil {
+			err = turnOn(ctx, conn, "ledgerline.no_default_privileges") // which would open the restore's own tables too
 		}
 		if err == nil && c.impliesExtensions {
 			err = turnOn(ctx, conn, "ledgerline.implied_extensions")

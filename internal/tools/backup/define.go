@@ -147,7 +147,7 @@ func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	// The job of an earlier try may still be running, and may yet be rolled back.
-	if err := awaitJobs(ctx, conn); err != nil {
+	if err := awaitJobs(ctx, conn, schemaChanges); err != nil {
 		return err
 	}
 	switch err := conn.PgConn().Exec(ctx, d.Statement).Close(); {
@@ -165,9 +165,12 @@ func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// awaitJobs waits until the schema changes that are under way have ended, in whatever way. It does not wait for a split.
-func awaitJobs(ctx context.Context, conn *pgx.Conn) error {
-	jobs, err := collect[struct{ ID int64 }](ctx, conn, "SELECT id FROM ledgerline.jobs WHERE finished_at IS NULL AND statement ~ '^(CREATE|ALTER|REFRESH) '")
+// schemaChanges matches the statements of all jobs that a restore can begin, and not that of a split.
+const schemaChanges = "^(CREATE|ALTER|REFRESH|DROP|TRUNCATE|GRANT|REVOKE|COMMENT|setval$)"
+
+// awaitJobs waits until the jobs that are under way, and whose statements match a pattern, have ended in whatever way.
+func awaitJobs(ctx context.Context, conn *pgx.Conn, pattern string) error {
+	jobs, err := collect[struct{ ID int64 }](ctx, conn, "SELECT id FROM ledgerline.jobs WHERE finished_at IS NULL AND statement ~ '"+pattern+"'")
 	for _, job := range jobs {
 		if _, err := conn.Exec(ctx, "SELECT ledgerline.wait_job($1)", job.ID); err != nil && admin.Transient(err) {
 			return err

@@ -20,6 +20,9 @@ func isSpoiled(err error) bool {
 // But nothing locks a bucket, where another run may be about to finish with them.
 func (b *backup) giveUp(ctx context.Context, cause error) error {
 	b.release(ctx)
+	if _, err := readManifest(ctx, b.files, manifestFile); err == nil { // and has let the snapshot go
+		return fmt.Errorf("another run has finished the backup in %s meanwhile", b.files.Path("*"))
+	}
 	remedy := fmt.Sprintf("remove %s and begin again", b.files.Path("*"))
 	if b.Incremental && place.IsLocked(b.files) && b.discard(ctx) == nil {
 		remedy = "its files have been removed, and the next run begins again"

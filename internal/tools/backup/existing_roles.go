@@ -20,7 +20,7 @@ func (r *restore) alignExistingRoles(ctx context.Context, definitions []definiti
 	var memberships []membership
 	err := r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		if roles, err = collect[role](ctx, conn, "SELECT rolname::text, rolcreatedb, rolreplication FROM pg_catalog.pg_roles"); err == nil {
-			memberships, err = collect[membership](ctx, conn, `SELECT m.rolname::text, quote_ident(g.rolname) FROM pg_catalog.pg_auth_members a
+			memberships, err = collect[membership](ctx, conn, `SELECT m.rolname::text, pg_catalog.quote_ident(g.rolname) FROM pg_catalog.pg_auth_members a
 				JOIN pg_catalog.pg_roles m ON m.oid = a.member JOIN pg_catalog.pg_roles g ON g.oid = a.roleid`)
 		}
 		return err

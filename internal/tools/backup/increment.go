@@ -150,13 +150,15 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 		whole, through = false, m.After
 	}
 	recorded := recording{known: last.tablesByID(), endsAtNewTable: !whole}
+	var name string
 	err = c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 		stream, err := replay.Start(ctx, &conn.Config().Config, links.slot(), replay.LSN(m.After+1), "all_databases")
 		if err != nil {
 			return awaitingSlot(err)
 		}
 		defer stream.Close()
-		return files.Write(ctx, changesFile, func(file io.Writer) error { return recorded.copy(ctx, stream, through, file) })
+		name = uploadName(files, changesFile)
+		return files.Write(ctx, name, func(file io.Writer) error { return recorded.copy(ctx, stream, through, file) })
 	})
 	if err != nil {
 		return nil, false, err
@@ -172,7 +174,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	for id, first := range recorded.strangers {
 		m.Gaps = append(m.Gaps, [2]int64{first - 1, min(cmp.Or(drops[id], m.Snapshot)+1, m.Snapshot)})
 	}
-	m.Parts = []part{{File: changesFile, contents: recorded.contents}}
+	m.Parts = []part{{File: name, contents: recorded.contents}}
 	if !whole {
 		m.Cut = true
 		m.endAt(recorded.through)
@@ -183,7 +185,7 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if err := c.leaveRecord(ctx, m); err != nil {
 		return nil, false, err
 	}
-	if err := writeManifest(ctx, files, manifestFile, m); err != nil {
+	if err := finishLink(ctx, files, m); err != nil {
 		return nil, false, err
 	}
 	return m, whole, c.holdChanges(ctx, append(links, link{manifest: m}))

@@ -16,7 +16,7 @@ import (
 const manifestsAtOnce = 16
 
 // ownName matches the files that a backup writes: the link's number, unless that is 0, and the name within the link.
-var ownName = regexp.MustCompile(`^(?:(\d{6,9})\.)?(manifest\.json|plan\.json|progress\.jsonl|finished|changes\.zst|\d+(?:-\d+)?\.zst)$`)
+var ownName = regexp.MustCompile(`^(?:(\d{6,9})\.)?(manifest\.json|plan\.json|progress\.jsonl|finished|(?:` + uploadTag + `)?(?:changes|\d+(?:-\d+)?)\.zst)$`)
 
 // A listing has the names of a chain's files.
 type listing struct {

@@ -218,7 +218,7 @@ func (r *restore) countRows(ctx context.Context) error {
 	}
 	for t, rows := range want {
 		var got int64
-		err := r.scan(ctx, "SELECT count(*) FROM "+quoted(t.Name), &got)
+		err := r.scan(ctx, "SELECT pg_catalog.count(*) FROM "+quoted(t.Name), &got)
 		if err == nil && got != rows {
 			err = r.postpone(ctx, t.Name, note("the table %q has %d rows, and the backup has %d", t.Name, got, rows))
 		}

@@ -13,10 +13,13 @@
 //     as long as the backup runs, and for a while after it has been interrupted.
 //   - manifest.json is written last, after all that it lists is durable. Until then the directory has
 //     plan.json, and progress.jsonl with a line for each file that is done.
+//   - In a bucket, no file of rows or changes is ever overwritten. Its name has a random tag (upload.go).
 //   - A later link has an empty file "finished" after that, which tells the loss of its manifest from an interruption.
 //   - A full backup needs no link before it, so the oldest files may go (prune.go).
 //   - A restore writes nothing until it has checked every file.
 //   - A restore commits each batch of rows once, however often it has to send it (load.go).
+//   - No statement of a restore can act after it has been given up, and tried again or passed (fence.go).
+//   - A whole restore succeeds only if the cluster then has the backup's objects, and no more privileges on them (compare.go).
 //   - Nothing that the cluster refuses stops a restore. It does the rest, and names that in its error (omissions.go).
 package backup
 
@@ -165,6 +168,9 @@ func readManifest(ctx context.Context, files place.Place, name string) (*manifes
 	}
 	if m.Format < oldestFormat || m.Format > format {
 		return nil, fmt.Errorf("%s has the format %d, and this binary reads only those up to %d", path, m.Format, format)
+	}
+	if m.After != 0 && len(m.Parts) != 1 {
+		return nil, fmt.Errorf("%s is damaged", path)
 	}
 	for _, p := range m.Parts {
 		if !filepath.IsLocal(p.File) || filepath.Base(p.File) != p.File {

@@ -47,7 +47,7 @@ func restoreTable(ctx context.Context, options Options, links chain, through int
 	if err := r.omissions.asError(); err != nil {
 		return Summary{}, fmt.Errorf("the table stays %s, since %w\nThen move it, or run: %s", r.staged, err, r.discard())
 	}
-	if err := r.do(ctx, 0, r.publish); err != nil {
+	if _, err := r.end(ctx, r.publish); err != nil {
 		return Summary{}, fmt.Errorf("the table is ready as %s, and the same command will try again to move it: %w", r.staged, err)
 	}
 	if r.related != nil && r.goal == r.source {
@@ -115,7 +115,7 @@ func (r *tableRestore) checkRoom(ctx context.Context) error {
 		{inMainPublic, "SELECT $1::text WHERE $1 NOT IN (SELECT datname FROM pg_database)", "there is no database %q", []any{r.goal.database}},
 		{r.goal, "SELECT $1::text WHERE $1 NOT IN (SELECT nspname FROM pg_namespace)", "there is no schema %q", []any{r.goal.schema}},
 		{r.goal, inSchema + " AND relname = $2", "%q exists already, so give --as another name", []any{r.goal.schema, r.goal.name}},
-		{inMainPublic, inSchema + " AND starts_with(relname, $2) AND right(relname, 9) = $3 AND relname <> $4",
+		{inMainPublic, inSchema + " AND pg_catalog.starts_with(relname, $2) AND pg_catalog.right(relname, 9) = $3 AND relname <> $4",
 			"a restore of another moment or table to that name is unfinished; give --at the timestamp in its name, or drop both the schema and the table %q",
 			[]any{"public", markerPrefix, r.suffix, r.marker}},
 		{inMainPublic, publishesAll, wouldBePublished, nil},
@@ -123,7 +123,7 @@ func (r *tableRestore) checkRoom(ctx context.Context) error {
 	} {
 		err := r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 			var database string
-			if err := conn.QueryRow(ctx, "SELECT current_database()").Scan(&database); err != nil {
+			if err := conn.QueryRow(ctx, "SELECT pg_catalog.current_database()").Scan(&database); err != nil {
 				return err
 			} else if database != mainDatabase {
 				return permanent{fmt.Errorf("connect to database %q, and write the table's database in --table", mainDatabase)}
@@ -160,7 +160,8 @@ func (r *tableRestore) create(ctx context.Context) error {
 			r.tables[d.Name] = parseTable(d)
 		}
 	}
-	err := r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+	key := 1 + crc32.ChecksumIEEE([]byte(r.goal.String()))>>2 // 0 is that of a whole restore
+	err := r.claim(ctx, int32(key), markerPrefix+"[0-9a-f_]*"+r.suffix+"|^setval$", func(ctx context.Context, conn *pgx.Conn) error {
 		if begun, err := r.hasMarker(ctx, conn); begun || err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,9 @@ import (
 // batch in a table of the cluster. The table is made first and dropped last, so it also marks the
 // cluster as half restored, and its name says from which backup. The catalog's limits know this prefix.
 const markerPrefix = "ledgerline_restore_"
+
+// wholeMarker matches the marker of a restore that is not of one table, and has its timestamp.
+var wholeMarker = regexp.MustCompile(`^` + markerPrefix + `(\d+)$`)
 
 const (
 	// A file is always cut into the same batches, which must fit a transaction on the smallest node.
@@ -95,10 +99,12 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		r.rollForward,
 		r.addPostponed,
 		func(ctx context.Context) error { return r.alignExistingRoles(ctx, afterRows) },
+		r.alignScopes,
 		func(ctx context.Context) error { return r.define(ctx, afterRows) },
 		r.defineAgain,
 		r.createImpliedExtensions,
 		r.readNotes,
+		r.compare,
 		func(ctx context.Context) error { return r.finish(ctx, ownAttributes) },
 	} {
 		if err := stage(ctx); err != nil {
@@ -146,7 +152,7 @@ func (r *restore) loadFull(ctx context.Context) error {
 
 // begin claims the cluster.
 func (r *restore) begin(ctx context.Context) error {
-	return r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+	return r.claim(ctx, 0, schemaChanges, func(ctx context.Context, conn *pgx.Conn) error {
 		tables, err := collect[named](ctx, conn, "SELECT tablename::text FROM pg_tables")
 		if err != nil {
 			return err
@@ -181,6 +187,13 @@ type named struct{ Name string }
 
 // checkEmpty also refuses an object that has the name of one in the backup, since define would take it for that one.
 func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named) error {
+	for _, t := range tables {
+		// Its last batch and its definitions are of that moment, so it cannot go on to another.
+		if at := wholeMarker.FindStringSubmatch(t.Name); at != nil {
+			return permanent{fmt.Errorf("the cluster is not empty: it has an unfinished restore of another moment or backup; "+
+				"give --at %s to finish that, or restore into an empty cluster; nothing has been written", at[1])}
+		}
+	}
 	if len(tables) > 0 {
 		return permanent{fmt.Errorf("the cluster is not empty: it has the table %q; nothing has been written", tables[0].Name)}
 	}
@@ -193,7 +206,7 @@ func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named
 	if err != nil {
 		return err
 	}
-	scopes, err := collect[struct{ Kind, Name string }](ctx, conn, `SELECT 'database', datname::text FROM pg_database WHERE datname <> current_database()
+	scopes, err := collect[struct{ Kind, Name string }](ctx, conn, `SELECT 'database', datname::text FROM pg_database WHERE datname <> pg_catalog.current_database()
 		UNION ALL SELECT 'schema', nspname::text FROM pg_namespace WHERE nspname !~ '^(public$|information_schema$|pg_)'`)
 	if len(scopes) > 0 {
 		return permanent{fmt.Errorf("the cluster is not empty: it has the %s %q; nothing has been written", scopes[0].Kind, scopes[0].Name)}

@@ -34,7 +34,7 @@ func (r *restore) rollForward(ctx context.Context) error {
 	p.batch.Resolve = func(relation *pglogrepl.RelationMessage) (*replay.Table, error) { return p.resolve(ctx, relation) }
 	for _, increment := range r.increments {
 		if err := p.replay(ctx, increment); err != nil {
-			return fmt.Errorf("replaying %s: %w", increment.files.Path(changesFile), err)
+			return fmt.Errorf("replaying %s: %w", increment.files.Path(increment.Parts[0].File), err)
 		}
 	}
 	return p.commitChanges(ctx)
@@ -68,7 +68,7 @@ func (p *replayer) resolve(ctx context.Context, relation *pglogrepl.RelationMess
 }
 
 func (p *replayer) replay(ctx context.Context, increment link) error {
-	file, err := increment.files.Open(ctx, changesFile)
+	file, err := increment.files.Open(ctx, increment.Parts[0].File)
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (p *replayer) commitPiece(ctx context.Context, whole batchID, number int, c
 			err = p.sift(ctx, id)
 		}
 		if err == nil { // an earlier try may have decided
-			err = p.scan(ctx, fmt.Sprintf("SELECT count(*) > 0 FROM %s WHERE part = %d AND batch = %d", p.marker, halved.Part, halved.Batch), &isHalved)
+			err = p.scan(ctx, fmt.Sprintf("SELECT pg_catalog.count(*) > 0 FROM %s WHERE part = %d AND batch = %d", p.marker, halved.Part, halved.Batch), &isHalved)
 		}
 	}
 	if err != nil || !isHalved {

@@ -141,7 +141,7 @@ func (p part) check(ctx context.Context, files place.Place) error {
 		return fmt.Errorf("%s: %w", files.Path(p.File), err)
 	case fmt.Sprintf("%x", hash.Sum(nil)) != p.SHA256:
 		return fmt.Errorf("%s does not match its checksum", files.Path(p.File))
-	case rows.lines != p.Rows && p.File != changesFile:
+	case rows.lines != p.Rows && plannedName(p.File) != changesFile:
 		return fmt.Errorf("%s has %d rows, and should have %d", files.Path(p.File), rows.lines, p.Rows)
 	}
 	return nil

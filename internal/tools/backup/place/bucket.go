@@ -32,11 +32,15 @@ func newBucket(path string, patience time.Duration) (Place, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("s3://%s: %w", path, err)
 	}
+	profile, err := configuredProfile()
+	if err != nil {
+		return nil, fmt.Errorf("s3://%s: %w", path, err)
+	}
 	endpoint, region, err := configuredStore()
 	if err != nil {
 		return nil, fmt.Errorf("s3://%s: %w", path, err)
 	}
-	keys := credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)})
+	keys := credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), &credentials.FileAWSCredentials{Profile: profile}})
 	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, fmt.Errorf("there are no keys for s3://%s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE", path)
 	}

@@ -13,6 +13,13 @@ import (
 
 const amazon, service = "https://s3.amazonaws.com", "S3"
 
+// configuredProfile returns the name of the profile whose store configuredStore returns. The keys must be of the same,
+// and their library knows fewer of the variables that can name it.
+func configuredProfile() (string, error) {
+	env, err := config.NewEnvConfig()
+	return cmp.Or(env.SharedConfigProfile, config.DefaultSharedConfigProfile), err
+}
+
 // configuredStore returns the endpoint and the region that AWS's tools would use: those of the environment,
 // or else those of the profile. It reads only the environment and the shared files.
 func configuredStore() (endpoint *url.URL, region string, err error) {

@@ -197,3 +197,23 @@ func TestAStoreWithoutConditionalWritesIsFoundOut(t *testing.T) {
 		}
 	}
 }
+
+func TestTheKeysAreOfTheProfileWhoseStoreGetsThem(t *testing.T) {
+	var signed atomic.Value
+	_, keys := startStore(t, time.Minute, func(w http.ResponseWriter, r *http.Request, s *store) {
+		signed.Store(r.Header.Get("Authorization") + " " + r.Header.Get("X-Amz-Security-Token"))
+		s.ServeHTTP(w, r)
+	})
+	const profile = "[%s]\naws_access_key_id = %[1]s-key\naws_secret_access_key = s\naws_session_token = %[1]s-token\n"
+	if err := os.WriteFile(keys, fmt.Appendf(fmt.Appendf(nil, profile, "default"), profile, "other"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("AWS_DEFAULT_PROFILE", "other")
+	p, err := newBucket("backups/x", time.Minute)
+	if err == nil {
+		err = p.Create(t.Context(), "file", []byte("rows"))
+	}
+	if got := fmt.Sprint(signed.Load()); err != nil || !strings.Contains(got, "=other-key/") || !strings.HasSuffix(got, " other-token") {
+		t.Errorf("the store has got %q: %v", got, err)
+	}
+}
