@@ -126,6 +126,10 @@ func TestABackupGoesToABucketAndComesBack(t *testing.T) {
 	if report := s.run(ledgerline, "backup", "verify", "--from", url); !strings.Contains(report, "It covers") {
 		t.Errorf("the backup has no second link: %s", report)
 	}
-	must(t, os.Truncate(store.path("shop/night 1/0-1.zst"), 100))
+	uploads, err := filepath.Glob(store.path("shop/night 1/u*.0-1.zst"))
+	if err != nil || len(uploads) != 1 {
+		t.Fatalf("the bucket has the uploads %q of one file: %v", uploads, err)
+	}
+	must(t, os.Truncate(uploads[0], 100))
 	s.refuses("0-1.zst", "backup", "verify", "--from", url)
 }
