@@ -19,7 +19,7 @@ import (
 // runs the schema's statements at the first of the DSNs, which must be of a cluster that is thrown away.
 func Check(ctx context.Context, options Options) (obstacles []string, err error) {
 	c := &check{run: &run{Options: options}}
-	if c.source, err = connect(ctx, c.From); err != nil {
+	if err := c.connectToSource(ctx); err != nil {
 		return nil, err
 	}
 	defer hangUp(c.source)
@@ -30,7 +30,7 @@ func Check(ctx context.Context, options Options) (obstacles []string, err error)
 	if c.tables, err = collect[table](ctx, c.source, listTables); err != nil {
 		return nil, err
 	}
-	steps := []func(context.Context) error{c.checkOrder}
+	steps := []func(context.Context) error{c.checkOrder, c.checkLargeObjects}
 	if c.Follow {
 		steps = append(steps, c.checkLevel, c.checkLogged, c.checkIdentities)
 	}
@@ -41,6 +41,12 @@ func Check(ctx context.Context, options Options) (obstacles []string, err error)
 		} else if err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkVirtualColumns(ctx); err != nil { // the schema cannot be read
+		if _, refused := errors.AsType[refusal](err); !refused {
+			return nil, err
+		}
+		return append(c.obstacles, err.Error()), nil
 	}
 	for _, s := range []stage{beforeRows, afterRows, atSwitch} {
 		settings, statements, err := c.statementsOf(ctx, s)
@@ -54,13 +60,15 @@ func Check(ctx context.Context, options Options) (obstacles []string, err error)
 			}
 		}
 	}
-	return c.obstacles, nil
+	c.checkBodies(ctx)
+	return c.obstacles, c.err
 }
 
 type check struct {
 	*run
 	obstacles []string
-	err       error // the first that says nothing about the schema
+	routines  []string // the statements that have made one
+	err       error    // the first that says nothing about the schema
 }
 
 // refusalOf runs a statement, and returns why it was refused, or "".
@@ -93,6 +101,9 @@ var comments = regexp.MustCompile(`\A(\s*--.*\n)*\s*`)
 func (c *check) try(ctx context.Context, statement string) {
 	why := c.refusalOf(ctx, statement)
 	if why == "" {
+		if bare := comments.ReplaceAllString(statement, ""); strings.HasPrefix(bare, "CREATE FUNCTION ") || strings.HasPrefix(bare, "CREATE PROCEDURE ") {
+			c.routines = append(c.routines, bare)
+		}
 		return
 	}
 	if parsed, err := pg.Parse(statement); err == nil && parsed.Stmts[0].Stmt.GetCreateStmt() != nil {

@@ -77,6 +77,9 @@ func (r *run) copyTables(ctx context.Context) error {
 			copied += int64(rows)
 			r.board.Show("rows", copied, max(total, copied+1), fmt.Sprintf("%s rows; now %s", humanize.Comma(copied), t.Name))
 		})
+		if err == nil && follows {
+			err = r.compareGenerated(ctx, t)
+		}
 		if err == nil {
 			err = r.record(ctx, t.Name, at.String())
 		}
@@ -113,7 +116,7 @@ func (r *run) copyTable(ctx context.Context, t table, idle chan *pgx.Conn, sent 
 		batch, rows = nil, 0
 	}
 	writes.Go(func() error {
-		err := readRows(writing, r.source, t, func(line []byte) {
+		err := readRows(writing, r.source, t.Name, func(line []byte) {
 			batch, rows = append(batch, line...), rows+1
 			if len(batch) >= batchBytes || rows == batchRows {
 				send()
@@ -127,9 +130,9 @@ func (r *run) copyTable(ctx context.Context, t table, idle chan *pgx.Conn, sent 
 	return writes.Wait()
 }
 
-// readRows shows visit each row of a table, as a line of COPY's text format.
-func readRows(ctx context.Context, conn *pgx.Conn, t table, visit func(line []byte)) error {
-	_, err := conn.PgConn().CopyTo(ctx, rowWriter(visit), "COPY "+t.Name+" TO STDOUT")
+// readRows shows visit each row of a table or a query, as a line of COPY's text format.
+func readRows(ctx context.Context, conn *pgx.Conn, from string, visit func(line []byte)) error {
+	_, err := conn.PgConn().CopyTo(ctx, rowWriter(visit), "COPY "+from+" TO STDOUT")
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
@@ -18,6 +19,8 @@ func (r *run) finish(ctx context.Context) (Summary, error) {
 	compare := r.catchUpAndCompare
 	if r.state[comparedKey] != "" {
 		compare = r.compareAgain
+	} else if err := r.compareSchemas(ctx, beforeRows, afterRows); err != nil { // while the import can still follow
+		return Summary{}, err
 	}
 	rows, err := compare(ctx)
 	if err == nil {
@@ -29,6 +32,9 @@ func (r *run) finish(ctx context.Context) (Summary, error) {
 	if err := r.once(atSwitch)(ctx); err != nil {
 		return Summary{}, err
 	}
+	if err := r.compareSchemas(ctx, beforeRows, afterRows, atSwitch); err != nil {
+		return Summary{}, err
+	}
 	statements, err := collect[struct{ Text string }](ctx, r.source, `SELECT pg_catalog.format('SELECT pg_catalog.format(''SELECT pg_catalog.setval(%%L, %%s, %%L)'', %L, last_value, is_called) FROM %1$s', pg_catalog.format('%I.%I', schemaname, sequencename))
 		FROM pg_sequences WHERE schemaname !~ '^pg_'`)
 	for i := 0; err == nil && i < len(statements); i++ {
@@ -38,7 +44,7 @@ func (r *run) finish(ctx context.Context) (Summary, error) {
 		}
 	}
 	if slot := r.state[slotKey]; err == nil && slot != "" {
-		_, err = r.source.Exec(ctx, fmt.Sprintf("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s'; DROP PUBLICATION IF EXISTS %[1]s", slot))
+		_, err = r.source.Exec(ctx, fmt.Sprintf("SELECT pg_catalog.pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s'; DROP PUBLICATION IF EXISTS %[1]s", slot))
 	}
 	if err == nil {
 		_, err = r.target.Exec(ctx, "DROP TABLE "+stateTable)
@@ -97,21 +103,53 @@ func (r *run) compare(ctx context.Context) (rows int64, err error) {
 	defer r.board.Remove("compare")
 	for done, t := range r.tables {
 		r.board.Show("compare", int64(done), int64(len(r.tables)), "comparing "+t.Name)
-		var digests [2]digest
-		var reads errgroup.Group
-		for i, conn := range []*pgx.Conn{r.source, r.target} {
-			reads.Go(func() error {
-				return readRows(ctx, conn, t, func(line []byte) { digests[i] = digest{digests[i].rows + 1, digests[i].sum + xxhash.Sum64(line)} })
-			})
+		columns, err := r.columnsOf(ctx, t.OID)
+		if err != nil {
+			return 0, err
 		}
-		if err := reads.Wait(); err != nil {
-			return 0, fmt.Errorf("comparing %s: %w", t.Name, err)
+		count, err := r.compareTable(ctx, t, columns)
+		if err != nil {
+			return 0, err
 		}
-		if digests[0] != digests[1] {
-			return 0, refuse("the copy of %s, with %d rows, differs from the source's %d: its columns have changed, or something else writes to the copy", t.Name, digests[1].rows, digests[0].rows)
-		}
-		rows += digests[0].rows
+		rows += count
 	}
 	_, err = r.source.Exec(ctx, "COMMIT")
 	return rows, err
+}
+
+// compareTable reads through a query, since the COPY of a table leaves out its generated columns.
+func (r *run) compareTable(ctx context.Context, t table, columns []column) (rows int64, err error) {
+	var digests [2]digest
+	var reads errgroup.Group
+	respell := respeller(columns)
+	for i, conn := range []*pgx.Conn{r.source, r.target} {
+		reads.Go(func() error {
+			return readRows(ctx, conn, "(SELECT * FROM "+t.Name+")", func(line []byte) {
+				digests[i] = digest{digests[i].rows + 1, digests[i].sum + xxhash.Sum64(respell(line))}
+			})
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return 0, fmt.Errorf("comparing %s: %w", t.Name, err)
+	}
+	if digests[0] == digests[1] {
+		return digests[0].rows, nil
+	}
+	causes := "its columns have changed, or something else writes to the copy"
+	for _, c := range columns {
+		if c.Generated && digests[0].rows == digests[1].rows {
+			causes = fmt.Sprintf("the generated column %q has other values here, or %s", c.Name, causes)
+		}
+	}
+	return 0, refuse("the copy of %s, with %d rows, differs from the source's %d: %s", t.Name, digests[1].rows, digests[0].rows, causes)
+}
+
+// compareGenerated compares a table that has just been copied, if the cluster has computed some of its columns.
+// A difference would otherwise show only at the switch, when the application has been stopped.
+func (r *run) compareGenerated(ctx context.Context, t table) error {
+	columns, err := r.columnsOf(ctx, t.OID)
+	if err == nil && slices.ContainsFunc(columns, func(c column) bool { return c.Generated }) {
+		_, err = r.compareTable(ctx, t, columns)
+	}
+	return err
 }

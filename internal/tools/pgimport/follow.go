@@ -83,7 +83,11 @@ func (r *run) createSlot(ctx context.Context) error {
 	for _, t := range r.tables {
 		publication, separator = publication+separator+t.Name, ", ONLY "
 	}
-	for _, statement := range []string{publication, fmt.Sprintf("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')", name)} {
+	options, err := r.publicationOptions(ctx)
+	if err != nil {
+		return err
+	}
+	for _, statement := range []string{publication + options, fmt.Sprintf("SELECT pg_catalog.pg_create_logical_replication_slot('%s', 'pgoutput')", name)} {
 		if _, err := r.source.Exec(ctx, statement); err != nil && codeOf(err) != pgerr.DuplicateObject {
 			return err
 		}
@@ -98,6 +102,7 @@ type follower struct {
 	batch    replay.Batch
 	began    replay.LSN            // where the tables' copies end, or this run has started
 	copiedAt map[uint32]replay.LSN // by table
+	streamed map[uint32][]column   // likewise: the columns that its changes have
 	applied  position              // as recorded
 	read     position
 	within   bool // a transaction has been read in part
@@ -106,9 +111,9 @@ type follower struct {
 
 // follow applies the transactions before a position, and returns how many changes they had.
 func (r *run) follow(ctx context.Context, until replay.LSN) (changes int64, err error) {
-	f := &follower{run: r, copiedAt: map[uint32]replay.LSN{}}
+	f := &follower{run: r, copiedAt: map[uint32]replay.LSN{}, streamed: map[uint32][]column{}}
 	f.batch.Zone = r.zone
-	f.batch.Resolve = func(relation *pglogrepl.RelationMessage) (*replay.Table, error) { return r.resolve(ctx, relation) }
+	f.batch.Resolve = func(relation *pglogrepl.RelationMessage) (*replay.Table, error) { return f.resolve(ctx, relation) }
 	_, err = fmt.Sscan(r.state[appliedKey], (*uint64)(&f.applied.commit), &f.applied.changes)
 	for i := 0; err == nil && i < len(r.tables); i++ {
 		f.copiedAt[r.tables[i].OID], err = pglogrepl.ParseLSN(r.state[r.tables[i].Name])
@@ -127,6 +132,7 @@ func (r *run) follow(ctx context.Context, until replay.LSN) (changes int64, err 
 		var message pglogrepl.Message
 		message, _, err = f.stream.Next(ctx)
 		if err == nil && f.wants(message) {
+			f.adapt(message)
 			err = f.batch.Add(message)
 		}
 		if err == nil && (f.batch.Full() || f.batchLimit > 0 && f.batch.Len() >= f.batchLimit || !f.within && time.Since(lastApplied) > applyInterval) {
@@ -168,18 +174,25 @@ func (f *follower) wants(message pglogrepl.Message) bool {
 	return f.read.isAfter(f.applied) && !isCopied(table)
 }
 
-func (r *run) resolve(ctx context.Context, relation *pglogrepl.RelationMessage) (*replay.Table, error) {
+func (f *follower) resolve(ctx context.Context, relation *pglogrepl.RelationMessage) (*replay.Table, error) {
 	t := &replay.Table{Name: pgx.Identifier{relation.Namespace, relation.RelationName}.Sanitize()}
 	t.Truncate = "TRUNCATE " + t.Name
-	type column struct{ Name string }
-	key, err := collect[column](ctx, r.source, `SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
-		WHERE indrelid = $1 AND indisprimary`, relation.RelationID)
-	for position, c := range relation.Columns {
-		t.Columns = append(t.Columns, c.Name)
-		if slices.Contains(key, column{c.Name}) {
-			t.Key = append(t.Key, position)
+	columns, err := f.columnsOf(ctx, relation.RelationID)
+	var streamed []column
+	for _, sent := range relation.Columns {
+		c := column{Name: sent.Name, Type: sent.DataType}
+		if i := slices.IndexFunc(columns, func(c column) bool { return c.Name == sent.Name }); i >= 0 {
+			c.Generated, c.InKey = columns[i].Generated, columns[i].InKey
+		}
+		if c.InKey {
+			t.Key = append(t.Key, len(t.Columns))
+		}
+		streamed = append(streamed, c)
+		if !c.Generated {
+			t.Columns = append(t.Columns, c.Name)
 		}
 	}
+	f.streamed[relation.RelationID] = streamed
 	return t, err
 }
 
@@ -215,7 +228,7 @@ func (f *follower) apply(ctx context.Context) error {
 
 func (f *follower) report(ctx context.Context) error {
 	var behind int64
-	if err := f.source.QueryRow(ctx, "SELECT greatest(pg_current_wal_lsn() - $1::text::pg_lsn, 0)::int8", f.stream.Position.String()).Scan(&behind); err != nil {
+	if err := f.source.QueryRow(ctx, "SELECT greatest(pg_catalog.pg_current_wal_lsn() - $1::text::pg_lsn, 0)::int8", f.stream.Position.String()).Scan(&behind); err != nil {
 		return err
 	}
 	read := max(int64(f.stream.Position-f.began), 0)

@@ -5,7 +5,7 @@
 //  2. It copies the rows, and builds the other indexes (copy.go).
 //  3. It applies the changes since, from a replication slot (follow.go).
 //  4. At the switch it compares both sides at one position, sets the sequences, and adds the foreign keys and triggers,
-//     which would have acted on the changes a second time (finish.go).
+//     which would have acted on the changes a second time (finish.go). It compares the schemas too (same_schema.go).
 //
 // Invariants:
 //
@@ -134,8 +134,16 @@ func Import(ctx context.Context, options Options) (Summary, error) {
 	}
 }
 
-// connect has both sides print values alike.
 func connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
+	config, err := configure(dsn)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// configure has both sides print values alike.
+func configure(dsn string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		return nil, refusal{err}
@@ -144,15 +152,15 @@ func connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 		"client_encoding": "UTF8", "timezone": "UTC", "datestyle": "ISO, MDY", "intervalstyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex",
 		"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "row_security": "off",
 	})
-	return pgx.ConnectConfig(ctx, config)
+	return config, nil
 }
 
 // Every connection to the target shares an advisory lock. A run begins only when it can have that alone, so no
 // statement of an earlier run is still on its way.
 const (
-	lockKey  = "(SELECT 1819044969, oid::int FROM pg_database WHERE datname = current_database()) AS key (a, b)"
-	joinRun  = "SELECT pg_try_advisory_lock_shared(a, b) FROM " + lockKey
-	beginRun = "SELECT CASE WHEN pg_try_advisory_lock(a, b) THEN pg_try_advisory_lock_shared(a, b) = pg_advisory_unlock(a, b) ELSE false END FROM " + lockKey
+	lockKey  = "(SELECT 1819044969, oid::int FROM pg_database WHERE datname = pg_catalog.current_database()) AS key (a, b)"
+	joinRun  = "SELECT pg_catalog.pg_try_advisory_lock_shared(a, b) FROM " + lockKey
+	beginRun = "SELECT CASE WHEN pg_catalog.pg_try_advisory_lock(a, b) THEN pg_catalog.pg_try_advisory_lock_shared(a, b) = pg_catalog.pg_advisory_unlock(a, b) ELSE false END FROM " + lockKey
 )
 
 // connectToTarget runs joinRun or beginRun.
@@ -180,7 +188,7 @@ func collect[Row any](ctx context.Context, conn *pgx.Conn, query string, args ..
 
 func (r *run) try(ctx context.Context, dsn string) (_ Summary, err error) {
 	defer func() { err = r.withZoneAdvice(err) }()
-	if r.source, err = connect(ctx, r.From); err != nil {
+	if err := r.connectToSource(ctx); err != nil {
 		return Summary{}, err
 	}
 	defer hangUp(r.source)
@@ -191,7 +199,9 @@ func (r *run) try(ctx context.Context, dsn string) (_ Summary, err error) {
 	if r.tables, err = collect[table](ctx, r.source, listTables); err != nil {
 		return Summary{}, err
 	}
-	for _, step := range []func(context.Context) error{r.loadState, r.learnZone, r.once(beforeRows), r.createSlot, r.copyTables, r.once(afterRows)} {
+	for _, step := range []func(context.Context) error{
+		r.checkLargeObjects, r.checkVirtualColumns, r.loadState, r.learnZone, r.once(beforeRows), r.createSlot, r.copyTables, r.once(afterRows),
+	} {
 		if err := step(ctx); err != nil {
 			return Summary{}, err
 		}
@@ -206,12 +216,12 @@ func (r *run) try(ctx context.Context, dsn string) (_ Summary, err error) {
 // loadState claims the target, or finds out what earlier runs have done.
 func (r *run) loadState(ctx context.Context) error {
 	var source string
-	if err := r.source.QueryRow(ctx, "SELECT system_identifier || '/' || current_database() FROM pg_control_system()").Scan(&source); err != nil {
+	if err := r.source.QueryRow(ctx, "SELECT system_identifier || '/' || pg_catalog.current_database() FROM pg_catalog.pg_control_system()").Scan(&source); err != nil {
 		return err
 	}
 	var begun bool
 	var other *string
-	if err := r.target.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL, min(tablename::text) FROM pg_tables WHERE schemaname !~ '^(pg_|information_schema$)'", stateTable).Scan(&begun, &other); err != nil {
+	if err := r.target.QueryRow(ctx, "SELECT pg_catalog.to_regclass($1) IS NOT NULL, pg_catalog.min(tablename::text) FROM pg_tables WHERE schemaname !~ '^(pg_|information_schema$)'", stateTable).Scan(&begun, &other); err != nil {
 		return err
 	}
 	if !begun && other != nil {

@@ -17,8 +17,8 @@ type textOrder struct {
 }
 
 // The columns for the provider came with PostgreSQL 15, and 17 has renamed one.
-const orderOfSource = `SELECT coalesce(d ->> 'datlocprovider', 'c'), coalesce(d ->> 'datlocale', d ->> 'daticulocale', datcollate), pg_encoding_to_char(encoding)
-	FROM pg_database, to_jsonb(pg_database) AS d WHERE datname = current_database()`
+const orderOfSource = `SELECT coalesce(d ->> 'datlocprovider', 'c'), coalesce(d ->> 'datlocale', d ->> 'daticulocale', datcollate), pg_catalog.pg_encoding_to_char(encoding)
+	FROM pg_database, pg_catalog.to_jsonb(pg_database) AS d WHERE datname = pg_catalog.current_database()`
 
 func (o textOrder) isOurs() bool {
 	language, _, _ := strings.Cut(o.Locale, ".") // C.UTF-8 sorts by code points too

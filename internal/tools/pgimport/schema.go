@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
@@ -25,11 +26,11 @@ const (
 // psqlCommand matches those with which pg_dump brackets its script.
 var psqlCommand = regexp.MustCompile(`(?m)^\\(un)?restrict \w+$`)
 
-// dump returns the statements of a section of pg_dump's script.
-func (r *run) dump(ctx context.Context, section string) (texts []string, trees []*pg.Node, err error) {
+// dump returns the statements of a part of pg_dump's script.
+func (r *run) dump(ctx context.Context, dsn string, part ...string) (texts []string, trees []*pg.Node, err error) {
 	var complaints strings.Builder
-	command := exec.CommandContext(ctx, r.PgDump, "--section="+section, "--no-owner", "--no-privileges", "--no-tablespaces",
-		"--no-publications", "--no-subscriptions", "--no-password", "--encoding=UTF8", "--dbname="+r.From)
+	command := exec.CommandContext(ctx, r.PgDump, append(part, "--no-owner", "--no-privileges", "--no-tablespaces",
+		"--no-publications", "--no-subscriptions", "--no-password", "--encoding=UTF8", "--dbname="+dsn)...)
 	command.Stderr = &complaints
 	output, err := command.Output()
 	if err != nil {
@@ -78,6 +79,9 @@ func (r *run) once(s stage) func(context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := r.noteStatements(ctx, s, statements); err != nil {
+			return err
+		}
 		conn, err := r.connectInZone(ctx, r.target.Config().ConnString())
 		if err != nil {
 			return err
@@ -87,19 +91,37 @@ func (r *run) once(s stage) func(context.Context) error {
 			return err
 		}
 		defer r.board.Remove("schema")
-		doubtful, resumed := slices.Index(statements, r.state[string(s)]), r.state[string(s)] != ""
+		last, wasRefused := strings.CutPrefix(r.state[string(s)], refusedPrefix)
+		doubtful, resumed := slices.Index(statements, last), last != ""
 		for i := max(doubtful, 0); i < len(statements); i++ {
 			r.board.Show("schema", int64(i), int64(len(statements)), "making "+string(s))
-			unsure := i == doubtful || doubtful < 0 && resumed // or the source's schema has been corrected
-			if err := r.record(ctx, string(s), statements[i]); err != nil {
+			unsure := i == doubtful && !wasRefused || doubtful < 0 && resumed // or the source's schema has been corrected
+			if err := r.runStatement(ctx, conn, s, statements[i], unsure); err != nil {
 				return err
-			}
-			if _, err := conn.Exec(ctx, statements[i]); err != nil && !(unsure && slices.Contains(doneAlready, codeOf(err))) {
-				return fmt.Errorf("%w\n%s", err, statements[i])
 			}
 		}
 		return r.record(ctx, string(s), done)
 	}
+}
+
+// refusedPrefix goes before a stage's last statement in stateTable if the target has refused it, so that it is not in doubt.
+const refusedPrefix = "refused: "
+
+// runStatement takes an object that exists for the work of an earlier try, if it is unsure whether that has run the statement.
+func (r *run) runStatement(ctx context.Context, conn *pgx.Conn, s stage, statement string, unsure bool) error {
+	if err := r.record(ctx, string(s), statement); err != nil {
+		return err
+	}
+	_, err := conn.Exec(ctx, statement)
+	switch {
+	case err == nil:
+		return nil
+	case unsure && slices.Contains(doneAlready, codeOf(err)): // it may be another object after all
+		return r.record(ctx, s.checksumKey(), mixed)
+	case !isTransient(err):
+		_ = r.record(ctx, string(s), refusedPrefix+statement) // or else the schemas will be compared
+	}
+	return fmt.Errorf("%w\n%s", err, statement)
 }
 
 func (r *run) statementsOf(ctx context.Context, s stage) (settings, statements []string, err error) {
@@ -107,7 +129,7 @@ func (r *run) statementsOf(ctx context.Context, s stage) (settings, statements [
 		if section == "pre-data" && s != beforeRows {
 			continue
 		}
-		texts, trees, err := r.dump(ctx, section)
+		texts, trees, err := r.dump(ctx, r.From, "--section="+section)
 		if err != nil {
 			return nil, nil, err
 		}
