@@ -911,6 +911,8 @@ This page is generated. [README.md](README.md) says how.
 | [4983](4983-a-chain-outlives-its-oldest-files.md) | A chain outlives its oldest files | current |
 | [5001](5001-one-table-is-restored-in-a-schema-of-its-own.md) | One table is restored in a schema of its own | current |
 | [5002](5002-a-design-for-increments-across-ddl.md) | A design for increments across DDL | current |
+| [6500](6500-go-on-only-when-the-earlier-try-cannot-act.md) | Go on only when the earlier try can no longer act | current |
+| [6510](6510-a-copy-must-read-back-like-its-source.md) | A tool succeeds only when its copy reads back like the source | current |
 
 ### Bugs that independent checks found
 
@@ -1003,6 +1005,19 @@ This page is generated. [README.md](README.md) says how.
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [4520](4520-a-check-of-restores-and-upgrades.md) | A check of restores, undo and the upgrade from format 6 | current |
+| [6501](6501-a-paused-node-undid-a-finished-restore.md) | A paused node brought deleted rows back, and set a sequence back, after a restore | current |
+| [6502](6502-overlapping-runs-spoiled-a-chain-in-a-bucket.md) | Overlapping runs spoiled a chain in a bucket | current |
+| [6503](6503-a-removed-old-node-wrote-under-the-new-format.md) | A removed node of the old release wrote under the new format | current |
+| [6504](6504-a-restore-did-not-say-how-to-resume.md) | A restore did not say how to go on after a new increment | current |
+| [6511](6511-a-dump-and-its-ttl.md) | A dump with a ttl lost rows here, and its table in PostgreSQL | current |
+| [6512](6512-a-users-dump-silently-lacked-a-table.md) | A user's dump silently lacked a table | current |
+| [6513](6513-an-import-succeeded-with-another-schema.md) | An import succeeded with another schema than its source's | current |
+| [6514](6514-an-import-compared-the-wrong-text.md) | An import did not compare generated columns, and never ended with large floats | current |
+| [6515](6515-a-restore-gave-default-privileges.md) | A restore gave default privileges, and took REPLICATION away | current |
+| [6516](6516-the-tools-ran-a-users-overload.md) | import and restore ran a user's overload as the superuser | current |
+| [6517](6517-an-import-and-newer-sources.md) | An import broke the writes of PostgreSQL 18, and its check missed MERGE | current |
+| [6518](6518-one-profiles-keys-went-to-anothers-store.md) | One profile's keys went to another profile's store | current |
+| [6519](6519-a-spinning-sequence-is-restored-late.md) | A sequence that spins is restored in its next lap | current |
 
 ## Raft and its log
 
