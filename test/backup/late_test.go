@@ -142,7 +142,7 @@ func (d *delayer) deliver(t *testing.T, atLeast int, describe func() []string) {
 func lateChain(t *testing.T) (*testcluster.Node, *testcluster.Conn, backup.Options) {
 	node, conn, chain := startChain(t, `CREATE USER app PASSWORD 'old'; CREATE TABLE tasks (id serial PRIMARY KEY, n int); CREATE TABLE log (n int);
 		CREATE INDEX by_n ON tasks (n); GRANT SELECT ON tasks TO app; INSERT INTO tasks (n) VALUES (1), (2), (3); INSERT INTO log VALUES (1)`)
-	conn.Do("DELETE FROM tasks WHERE n < 3; INSERT INTO log VALUES (2)")
+	conn.Do("DELETE FROM tasks; INSERT INTO tasks (n) VALUES (3); INSERT INTO log VALUES (2)")
 	must(backup.Backup(t.Context(), chain))
 	conn.Do("DROP TABLE tasks, log; DROP USER app")
 	return node, conn, chain
@@ -178,7 +178,11 @@ func TestNoRequestOfARestoreActsAfterItsEnd(t *testing.T) {
 	node, conn, chain := lateChain(t)
 	proxy := startDelayer(t, node, eachOnce())
 	chain.DSNs = []string{proxy.dsn}
-	restoreWhole(t, chain)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.WaitTimeout) // a session that stays may keep its row locks
+	defer cancel()
+	if _, err := backup.Restore(ctx, chain); err != nil {
+		t.Fatal(err)
+	}
 	describe := useRestored(t, conn)
 	proxy.deliver(t, 30, describe)
 
