@@ -9,6 +9,8 @@ Our first idea was to let the version wait for that node's lease. It fails twice
 
 So every version of the catalog now writes the cluster version to a key, and a binary that does not support it cannot load that version. etcd chooses the value in a nested transaction, because the publisher may know of the rise later than the gateway that asked for the change. The old node keeps its lease on the last old schema, for which the next version waits as for any lease. See [6500](6500-go-on-only-when-the-earlier-try-cannot-act.md).
 
+That was not enough, as our test showed in 3 runs of 20. The last node to be restarted is often the owner, and then it published the new schema itself. So the version rises only after a removed node has lost that role. It could win the role again only if the new owner failed within the seconds in which the old node stops, and before any new version. We have not closed that.
+
 The cost is one small write for each version. A migration just after such a removal waits until the node has stopped.
 
 Test: `TestARemovedOldNodeGetsNoSchemaOfTheNewFormat`.

@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/node/console"
 )
 
@@ -22,7 +23,7 @@ var errTooOldToMix = pgerr.New(pgerr.CannotConnectNow, "the cluster's format is 
 func (n *node) followVersion(ctx context.Context) error {
 	n.spawn(n.placement.Run)
 	n.spawn(func(ctx context.Context) { n.plane.FollowVersion(ctx, n.Dir) })
-	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed) })
+	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed, change.OwnerRole) })
 	defer n.awaitsVersion.Store(false)
 	for n.plane.Version() < wire.OldestServed {
 		if !n.awaitsVersion.Swap(true) {

@@ -125,6 +125,27 @@ func TestTheClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	}
 }
 
+// makeOwner restarts each owner of schema changes, until some node has that role.
+func makeOwner(t *testing.T, c *testcluster.Cluster, wanted *testcluster.Node) {
+	for owner := (*testcluster.Node)(nil); owner != wanted; {
+		former := owner
+		if former != nil {
+			former.Kill()
+		}
+		testcluster.Eventually(t, "an owner", func() error {
+			i := slices.IndexFunc(c.Nodes, func(n *testcluster.Node) bool { return n != former && n.Metric("ledgerline_change_owner") == 1 })
+			if i < 0 {
+				return errors.New("no node has the role")
+			}
+			owner = c.Nodes[i]
+			return nil
+		})
+		if former != nil {
+			former.Restart()
+		}
+	}
+}
+
 // A removed node stops when it sees the version rise, but that may be late, as after a pause.
 func TestARemovedOldNodeGetsNoSchemaOfTheNewFormat(t *testing.T) {
 	t.Parallel()
@@ -134,6 +155,7 @@ func TestARemovedOldNodeGetsNoSchemaOfTheNewFormat(t *testing.T) {
 	for _, n := range c.Nodes[:3] {
 		upgrade(n)
 	}
+	makeOwner(t, c, removed) // as the last node to be restarted often is
 	conn, stale := c.Node(1).Connect(), removed.Connect()
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
 	stopping := removed.Point("control.left-behind")

@@ -70,15 +70,16 @@ func (p *Plane) FollowVersion(ctx context.Context, dir string) {
 // RaiseVersion campaigns for the role that raises the cluster version to the newest that all nodes
 // support. It returns once the version is this binary's newest, so it costs nothing outside an
 // upgrade. A node that is down holds the version back until removed reports true for it, and
-// removed must never change that answer.
-func (p *Plane) RaiseVersion(ctx context.Context, removed func(base.NodeID) bool) {
+// removed must never change that answer. A removed node first loses the role publisher, in which
+// it would write the catalog's versions itself, without the fields that it does not know.
+func (p *Plane) RaiseVersion(ctx context.Context, removed func(base.NodeID) bool, publisher string) {
 	if p.Version() >= p.self.Version {
 		return
 	}
 	defer async.Spawn(func(ctx context.Context) {
 		p.Lead(ctx, "upgrade", func(ctx context.Context, _ Term) {
 			for async.Sleep(ctx, p.ScaleInterval(upgradeInterval)) {
-				if err := p.tryRaiseVersion(ctx, removed); err != nil {
+				if err := p.tryRaiseVersion(ctx, removed, publisher); err != nil {
 					slog.Debug("could not raise the cluster version", "error", err)
 				}
 			}
@@ -90,7 +91,7 @@ func (p *Plane) RaiseVersion(ctx context.Context, removed func(base.NodeID) bool
 
 // tryRaiseVersion is safe on any node at any time. The role only spares etcd
 // from having every node read the registry.
-func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) bool) error {
+func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) bool, publisher string) error {
 	registry, err := p.Get(ctx, nodesPrefix, clientv3.WithPrefix())
 	if err != nil {
 		return err
@@ -108,9 +109,23 @@ func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) b
 	if common <= current {
 		return nil
 	}
+	var leader roleRecord
+	key := rolesPrefix + publisher
+	found, err := p.getJSON(ctx, key, &leader)
+	if err != nil {
+		return err
+	}
+	sameTerm := clientv3.Compare(clientv3.Value(key), "=", encode(leader))
+	if !found {
+		sameTerm = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	}
+	if leader.Node != 0 && removed(leader.Node) { // another candidate takes the role before the next try
+		_, err := p.Txn(ctx).If(sameTerm).Then(putJSON(key, roleRecord{Number: leader.Number})).Commit()
+		return err
+	}
 	fault.Reach("control.raise-version")
 	unchanged := clientv3.Compare(clientv3.ModRevision(nodesPrefix), "<", registry.Header.Revision+1).WithPrefix()
-	_, err = p.Txn(ctx).If(unchanged, versionIs(current)).Then(putJSON(versionKey, common)).Commit()
+	_, err = p.Txn(ctx).If(unchanged, sameTerm, versionIs(current)).Then(putJSON(versionKey, common)).Commit()
 	return err
 }
 

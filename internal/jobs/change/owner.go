@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	role = "owner"
+	// OwnerRole is that of the node which drives the jobs, and publishes the catalog's versions.
+	OwnerRole = "owner"
 	// reportInterval is how often progress is written to etcd, if there is any.
 	reportInterval = 200 * time.Millisecond
 	// resignAfter is how long an owner goes without a lease before it gives up.
@@ -51,7 +52,7 @@ type owner struct {
 
 // Run stands for election as the owner, and serves each term, until ctx ends.
 func (js *Jobs) Run(ctx context.Context) {
-	js.Plane.Lead(ctx, role, func(ctx context.Context, term control.Term) {
+	js.Plane.Lead(ctx, OwnerRole, func(ctx context.Context, term control.Term) {
 		if js.Leases.Confirm(ctx, false) != nil { // it takes over from one whose time may have been ahead
 			async.Sleep(ctx, reportInterval)
 			return
