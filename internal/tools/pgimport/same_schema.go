@@ -3,6 +3,7 @@ package pgimport
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/url"
 	"regexp"
 	"slices"
@@ -39,9 +40,10 @@ func (r *run) noteStatements(ctx context.Context, s stage, statements []string) 
 // compareSchemas fails unless the copy has what the source has now of some stages, which must be all that have run.
 func (r *run) compareSchemas(ctx context.Context, stages ...stage) error {
 	var script []string
-	unchanged := true
+	unchanged, quiet := true, *r
+	quiet.Progress = io.Discard // what there is to say of the statements has been said
 	for _, s := range stages {
-		settings, statements, err := r.statementsOf(ctx, s)
+		settings, statements, err := quiet.statementsOf(ctx, s)
 		if err != nil {
 			return err
 		}
