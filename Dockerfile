@@ -10,6 +10,8 @@ RUN go build -trimpath -o /ledgerline ./cmd/ledgerline
 # The SQL parser is C, so the binary needs glibc.
 FROM debian:bookworm-slim
 RUN useradd --system --uid 5433 ledgerline && install -d -o ledgerline -m 700 /var/lib/ledgerline
+# Backups reach their buckets by HTTPS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /ledgerline /usr/local/bin/ledgerline
 USER ledgerline
 VOLUME /var/lib/ledgerline

@@ -111,6 +111,12 @@ func TestTheUnitAndTheDockerfileFitTheBinary(t *testing.T) {
 	if complaints := succeeds(t, "systemd-analyze", "verify", path); strings.Contains(complaints, "ledgerline.service") {
 		t.Error(complaints)
 	}
+	if !strings.Contains(unit, "\nOOMPolicy=continue\n") {
+		t.Error("systemd would stop the node when the kernel kills its worker")
+	}
+	if image := dockerfile[strings.LastIndex(dockerfile, "\nFROM "):]; !strings.Contains(image, "ca-certificates") {
+		t.Error("the image has no root certificates")
+	}
 	help := succeeds(t, testcluster.Binary(t), "start", "--help")
 	for _, flag := range regexp.MustCompile(`--[a-z-]+`).FindAllString(unit+dockerfile[strings.Index(dockerfile, "\nCMD"):], -1) {
 		if !strings.Contains(help, "  "+flag+" ") {
