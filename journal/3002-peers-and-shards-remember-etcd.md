@@ -1,6 +1,6 @@
 # Peers and shards remember the operator's etcd too
 
-Status: current.
+Status: current, but its proof is wrong: see [6800](6800-the-time-quorum-notarizes-etcd.md).
 Subject: The control plane: etcd and the elected roles (bug).
 
 **Found by** a reading of the code, in [2433](2433-nodes-served-an-old-snapshot-of-etcd.md). A node on an empty disk, or in its first start after an upgrade, served an old snapshot of the etcd of `--etcd`.
@@ -27,3 +27,5 @@ Tests: `TestPeersTellANodeThatEtcdHasGoneBack`, `TestShardsTellAnUpgradedNodeTha
 **Later.** The proof was challenged again and held, so this is now the fourth stated limit of the fault model, and no longer a listed bug.
 One gap was ours: the file was written in the background, so a node could serve a version, crash and have forgotten it. A node now waits for
 that write before it leases the version. It waits for at most a sixteenth of the lease period, since a hung disk must not cost a node its lease.
+
+**Later still.** An independent check refuted the proof. It shows only that the nodes recorded too little. [6800](6800-the-time-quorum-notarizes-etcd.md) has replaced that wait, and narrowed the limit.

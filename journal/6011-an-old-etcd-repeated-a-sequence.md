@@ -1,6 +1,6 @@
 # An old copy of the operator's etcd repeated a sequence's values
 
-Status: current.
+Status: superseded by [6800](6800-the-time-quorum-notarizes-etcd.md), whose mark covers every write.
 Subject: The control plane: etcd and the elected roles (bug).
 
 An independent check put a shared etcd back to a snapshot, with every node on its own disk. No DDL had followed the snapshot, and another application had raised the revision. `nextval` gave 33 after 50,001, and an upsert overwrote a confirmed row (Q1).

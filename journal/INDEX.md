@@ -1187,6 +1187,7 @@ This page is generated. [README.md](README.md) says how.
 | [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
 | [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
 | [1770](1770-found-a-cluster-only-on-request.md) | A cluster is founded only on request | current |
+| [6800](6800-the-time-quorum-notarizes-etcd.md) | The time quorum notarizes the operator's etcd | current |
 
 ### Bugs that independent checks found
 
@@ -1215,10 +1216,11 @@ This page is generated. [README.md](README.md) says how.
 | [2435](2435-a-second-cluster-joined-the-first.md) | The founders of a second cluster joined the first | current |
 | [2436](2436-a-copied-address-restarted-a-sound-node.md) | A copied --advertise restarted a sound node | current |
 | [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
-| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
+| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current, but its proof is wrong: see [6800](6800-the-time-quorum-notarizes-etcd.md) |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
-| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | current |
+| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | superseded by [6800](6800-the-time-quorum-notarizes-etcd.md), whose mark covers every write |
+| [6801](6801-one-node-alone-remembered-ddl.md) | One node alone remembered confirmed DDL | current |
 
 ## The storage engine and bulk loads
 

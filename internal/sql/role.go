@@ -60,6 +60,9 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	if role.Superuser {
 		return nil
 	}
+	if err := s.engine.Leases.AwaitNotaries(context.Background()); err != nil { // an old etcd would have old rights
+		return err
+	}
 	s.restrictedBy = schema
 	needs := q.needs.Load()
 	if needs == nil {

@@ -184,7 +184,7 @@ func (s *Session) finishCall(err *error) {
 		s.block.dropSavepoints() // the block's writes cannot be trusted
 	}
 	if *err != nil {
-		shown := pgerr.From(s.Fail(*err))
+		shown := pgerr.From(s.Fail(s.engine.doubtCatalogError(*err)))
 		if s.restrictedBy != nil {
 			shown = s.variables.user.Redact(shown, s.restrictedBy, s.settings.Planner.Path)
 		}

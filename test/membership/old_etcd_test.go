@@ -82,6 +82,43 @@ func TestAnEtcdThatWouldRepeatASequenceIsRefused(t *testing.T) {
 	awaitEndFor(t, n, "etcd has gone back")
 }
 
+// Only node 1 reaches etcd when the view is made. Node 2 is up, and node 3 is down.
+func TestMostOfTheTimeQuorumRemembersWhatOneNodeHasConfirmed(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Flags: []string{"--etcd", etcd.Address, "--lease", "2s"}})
+	writer, cutOff, absent := c.Node(1), c.Node(2), c.Node(3)
+	testcluster.Eventually(t, "a user", func() error { return tryAlone(t, writer, "DROP USER IF EXISTS clerk; CREATE USER clerk") })
+	testcluster.Eventually(t, "three members", func() error {
+		if slices.ContainsFunc(c.Nodes, func(n *testcluster.Node) bool { return n.Metric("ledgerline_clock_member") != 1 }) {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	absent.Signal(syscall.SIGTERM)
+	absent.AwaitExit()
+	cutOff.SetFault("cut-etcd", true)
+	old := etcd.Copy()
+	testcluster.Eventually(t, "a view", func() error { return tryAlone(t, writer, "CREATE OR REPLACE VIEW later AS SELECT 1") })
+	writer.Kill()
+	cutOff.Kill()
+	for last := writeAsAnotherApplication(t, etcd); writeAsAnotherApplication(t, old) < last; {
+	}
+
+	restartOn(cutOff, old)
+	awaitEndFor(t, cutOff, "etcd has gone back")
+
+	// This node cannot tell. It shows the cluster to a superuser, and stands by nothing in its catalog.
+	restartOn(absent, old)
+	testcluster.Eventually(t, "a list of the nodes", func() error { return tryAlone(t, absent, "SELECT FROM ledgerline.nodes") })
+	answers := []<-chan error{absent.Connect().Go("SELECT FROM later"), absent.ConnectAs("clerk", "ledgerline").Go("SELECT FROM pg_class")}
+	for _, answer := range answers {
+		if err := <-answer; testcluster.Code(err) != pgerr.CannotConnectNow {
+			t.Errorf("the node answered %v", err)
+		}
+	}
+}
+
 // writeAsAnotherApplication returns the revision of its write.
 func writeAsAnotherApplication(t *testing.T, etcd *controltest.Etcd) int64 {
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{etcd.Address}})
@@ -122,7 +159,7 @@ func TestShardsTellAnUpgradedNodeThatEtcdHasGoneBack(t *testing.T) {
 	}
 }
 
-// The history is that of a cluster which stopped before the view was made, so the node must serve.
+// The only node has forgotten too. The history is that of a cluster which stopped before the view was made, so the node must serve.
 func TestLimitNothingRemembersWhatAnOldEtcdLacks(t *testing.T) {
 	t.Parallel()
 	etcd := controltest.Start(t)

@@ -157,6 +157,10 @@ func (c *Clock) succeed(ctx context.Context, v *view, nodes []base.NodeID) error
 	if present < majorityOf(len(nodes)) || sealable < sealsNeeded(old.number, len(old.members)) {
 		return errTooFewMembers
 	}
+	announced, err := c.announce(ctx, old, next)
+	if err != nil {
+		return err
+	}
 	if next.start, err = c.seal(ctx, old); err != nil {
 		return err
 	}
@@ -166,7 +170,7 @@ func (c *Clock) succeed(ctx context.Context, v *view, nodes []base.NodeID) error
 	if c.isAhead(next.start) { // it is then a timestamp limit, and a cold start from that has the same record
 		writes = append(writes, skipPast(next.start, next.start+1).record()...)
 	}
-	reply, err := c.plane.IdempotentTxn(ctx).If(unchanged).Then(writes...).Commit()
+	reply, err := c.plane.IdempotentTxn(ctx).If(append(announced, unchanged)...).Then(writes...).Commit()
 	if err != nil {
 		return err
 	}

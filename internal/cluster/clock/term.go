@@ -107,6 +107,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	isTimekeeper.Inc()
 	defer isTimekeeper.Dec()
 	defer async.Spawn(c.reviewMembers)()
+	defer async.Spawn(c.plane.KeepMarking)()
 	defer async.Spawn(func(ctx context.Context) { c.recordPoints(ctx, term) })()
 
 	c.probedAt.Store(int64(rawtime.Now()))

@@ -28,6 +28,7 @@ func (p *Plane) introduce() introduction {
 	self := introduction{identity: *p.identity.Load()}
 	if p.GuardsEtcd() {
 		self.Landmarks = p.memory.recall().Landmarks
+		delete(self.Landmarks, markKey) // it moves every second, so a node without etcd could never call a new peer
 	}
 	return self
 }
@@ -39,21 +40,30 @@ func (p *Plane) checkLandmarks(ctx context.Context, peer introduction) error {
 	}
 	seen := p.memory.recall()
 	for _, key := range slices.Sorted(maps.Keys(peer.Landmarks)) {
-		revision := peer.Landmarks[key]
-		if revision <= seen.Landmarks[key] {
-			continue
+		if revision := peer.Landmarks[key]; revision > seen.Landmarks[key] {
+			if err := p.checkLandmark(ctx, key, revision, "the node at "+peer.Address); err != nil {
+				return err
+			}
 		}
-		reply, err := p.Get(ctx, key, clientv3.WithKeysOnly())
-		if err != nil {
-			return err
-		}
-		if len(reply.Kvs) == 0 || reply.Kvs[0].ModRevision < revision {
-			return GoneBack(fmt.Sprintf("revision %d, which the node at %s has seen", revision, peer.Address))
-		}
-		p.NoteLandmark(key, revision)
 	}
 	return nil
 }
+
+// checkLandmark returns a refusal if etcd lacks a write that somebody has seen. Otherwise this node remembers it too.
+func (p *Plane) checkLandmark(ctx context.Context, key string, revision int64, seenBy string) error {
+	reply, err := p.Get(ctx, key, clientv3.WithKeysOnly())
+	if err != nil {
+		return err
+	}
+	if revision > 0 && (len(reply.Kvs) == 0 || reply.Kvs[0].ModRevision < revision) {
+		return GoneBack(fmt.Sprintf("revision %d, which %s has seen", revision, seenBy))
+	}
+	p.NoteLandmark(key, revision)
+	return nil
+}
+
+// refuse has Failed deliver the first refusal that rests on another node's word.
+func (p *Plane) refuse(why error) { p.refused.Do(func() { p.failed <- why }) }
 
 // checkWithJoined keeps a node with an empty directory from registering in an old etcd, if a node of --join is there to tell.
 func (p *Plane) checkWithJoined(ctx context.Context, cfg Config, disk identity) error {
@@ -76,7 +86,6 @@ func (p *Plane) Resolver(via dial.Func) func(context.Context, base.NodeID) (stri
 		return p.Address
 	}
 	var checked sync.Map // has each base.NodeID
-	var tell sync.Once
 	return func(ctx context.Context, id base.NodeID) (string, error) {
 		address, err := p.Address(ctx, id)
 		if _, done := checked.Load(id); done || err != nil || id == p.self.ID {
@@ -88,7 +97,7 @@ func (p *Plane) Resolver(via dial.Func) func(context.Context, base.NodeID) (stri
 		}
 		err = p.checkLandmarks(ctx, answers[0])
 		if _, refused := err.(refusal); refused {
-			tell.Do(func() { p.failed <- err })
+			p.refuse(err)
 		}
 		if err == nil && answers[0].Cluster == p.cluster.ID {
 			checked.Store(id, nil)

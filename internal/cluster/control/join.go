@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/namespace"
+	"google.golang.org/grpc"
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
@@ -58,6 +59,7 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	}
 	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}, stopSaving: func() {}}
 	if len(cfg.Etcd) > 0 {
+		p.notarization.turn = make(chan struct{}, 1)
 		if p.memory, err = loadMemory(cfg.Dir, disk); err != nil {
 			return nil, err
 		}
@@ -169,7 +171,11 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 func (p *Plane) connect(cfg Config, known identity, others othersRecord, abort func(error)) {
 	open := func(via dial.Func, members []string, isPast func([]uint64) bool, guard etcdclient.Guard) {
 		p.client = guard.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
-		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
+		var conn grpc.ClientConnInterface = p.client
+		if p.GuardsEtcd() {
+			conn = notarizingConn{conn, p}
+		}
+		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(conn), nil), keyPrefix)
 	}
 	if len(cfg.Etcd) > 0 {
 		open(cfg.DialEtcd, cfg.Etcd, nil, p.guardEtcd(cfg, abort))

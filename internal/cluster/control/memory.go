@@ -56,9 +56,9 @@ type memory struct {
 
 	mu   sync.Mutex
 	seen progress
-	// moves counts the changes of landmarks, and saved those that are in the file, or whose write has failed.
-	moves, saved uint64
-	nextSave     chan struct{} // closed and replaced when saved rises
+	// savedMark is the landmark of markKey that is in the file.
+	savedMark int64
+	nextSave  chan struct{} // closed and replaced after each write
 }
 
 // A refusal says why a member of etcd must not be used.
@@ -93,7 +93,6 @@ func (p *Plane) NoteLandmark(key string, revision int64) {
 	defer m.mu.Unlock()
 	if revision > m.seen.Landmarks[key] {
 		m.seen.Landmarks[key] = revision
-		m.moves++
 		select {
 		case m.due <- struct{}{}:
 		default:
@@ -101,33 +100,38 @@ func (p *Plane) NoteLandmark(key string, revision int64) {
 	}
 }
 
-// AwaitLandmarks waits until the landmarks noted so far are on disk, so that a crash does not make the node forget
-// a schema version that it has served. It gives up when the write fails or ctx ends.
-func (p *Plane) AwaitLandmarks(ctx context.Context) {
-	if !p.GuardsEtcd() {
-		return
-	}
-	wanted, saved, next := p.memory.saving()
-	for ; saved < wanted; _, saved, next = p.memory.saving() {
+// awaitMark waits until the file has a mark or a later one, and returns the highest that the node has seen.
+func (m *memory) awaitMark(ctx context.Context, mark int64) (highest int64, _ error) {
+	for {
+		m.mu.Lock()
+		highest, saved, next := m.seen.Landmarks[markKey], m.savedMark, m.nextSave
+		m.mu.Unlock()
+		if saved >= mark {
+			return highest, nil
+		}
 		select {
 		case <-next:
 		case <-ctx.Done():
-			return
+			return 0, context.Cause(ctx)
 		}
 	}
 }
 
-func (m *memory) saving() (moves, saved uint64, nextSave <-chan struct{}) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.moves, m.saved, m.nextSave
-}
-
-func (m *memory) noteSaved(moves uint64) {
+func (m *memory) noteSaved(saved progress) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	close(m.nextSave)
-	m.saved, m.nextSave = moves, make(chan struct{})
+	m.savedMark, m.nextSave = saved.Landmarks[markKey], make(chan struct{})
+}
+
+// lastLandmark returns the highest revision of any landmark but the mark.
+func (m *memory) lastLandmark() (last int64) {
+	for key, revision := range m.recall().Landmarks {
+		if key != markKey {
+			last = max(last, revision)
+		}
+	}
+	return last
 }
 
 func (m *memory) noteRevision(revision int64) {
@@ -146,8 +150,6 @@ func (m *memory) recall() progress {
 func (m *memory) keepSaving(ctx context.Context) {
 	var saved string
 	save := func() {
-		moves, _, _ := m.saving()
-		defer m.noteSaved(moves)
 		seen := m.recall()
 		seen.Checksum = seen.checksum()
 		if text := encode(seen); text == saved {
@@ -156,6 +158,7 @@ func (m *memory) keepSaving(ctx context.Context) {
 			slog.Debug("cannot record etcd's progress for now", "error", err)
 		} else {
 			saved = text
+			m.noteSaved(seen)
 		}
 	}
 	defer save()

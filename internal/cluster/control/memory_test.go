@@ -87,16 +87,15 @@ func write(t *testing.T, p *control.Plane, key string) int64 {
 	}
 }
 
-func TestALandmarkIsOnDiskOnceItHasBeenAwaited(t *testing.T) {
+func TestANotaryHasAMarkOnDiskOnceItHasAnswered(t *testing.T) {
 	e, _, cfg := startMovingEtcd(t)
 	defer e.stop()
 	p := must(join(t, cfg))
 	defer p.Close()
 	for range 3 {
-		revision := write(t, p, "landmark")
-		p.NoteLandmark("landmark", revision)
-		p.AwaitLandmarks(t.Context())
-		if saved := must(os.ReadFile(filepath.Join(cfg.Dir, "etcd-seen.json"))); !strings.Contains(string(saved), fmt.Sprintf(`"landmark":%d`, revision)) {
+		revision := write(t, p, "mark")
+		must(p.AnswerAsNotary(t.Context(), revision))
+		if saved := must(os.ReadFile(filepath.Join(cfg.Dir, "etcd-seen.json"))); !strings.Contains(string(saved), fmt.Sprintf(`"mark":%d`, revision)) {
 			t.Fatalf("after revision %d the file has %s", revision, saved)
 		}
 	}

@@ -11,6 +11,7 @@
 //	addresses/ADDR   the ID of the node that joined at that address
 //	next-node        the ID that the next to join will get
 //	live/ID          present while the node keeps an etcd lease alive
+//	mark             written in the operator's etcd after whatever must last
 //	roles/ROLE       which node leads a role, and in which term
 //
 // Invariants:
@@ -19,6 +20,7 @@
 //   - A node's address determines its ID, whatever disk it comes back with.
 //   - Once a node has joined, its cluster and ID never change, and its cluster version never falls.
 //   - A node uses no operator's etcd that lacks what it has seen there (memory.go), and calls no peer that has seen more (hearsay.go).
+//     Most of the time quorum remembers each write there that has been confirmed (notary.go).
 //   - The terms of a role do not overlap, and a write that carries a term's Guard fails once a
 //     later term has begun.
 //   - The rate of one node's calls to etcd does not grow with the size of the cluster, and the
@@ -104,9 +106,12 @@ type Plane struct {
 	quotaGauge *quotaGauge // nil with the embedded etcd
 	memory     *memory     // likewise
 
+	notarization notarization
+	refused      sync.Once
+
 	addresses sync.Map // base.NodeID to string, for nodes that are not founders
 
-	failed     chan error // buffered for one error from the etcd member or the Resolver, and one from FollowVersion
+	failed     chan error // buffered for one error from the etcd member or refuse, and one from FollowVersion
 	stopLive   func()
 	stopMember func()
 	stopSaving func()

@@ -49,6 +49,7 @@ func (m *Map) Undrain(ctx context.Context, id base.NodeID) error {
 // replicas are rebuilt on live nodes, and replicas that restarted stop waiting
 // to hear from it.
 func (m *Map) Remove(ctx context.Context, id base.NodeID) error {
+	ctx = control.Unnotarized(ctx) // the node may be the notary that is missing
 	return m.changeState(ctx, id, Removed, func(v *view, node control.Node, _ []control.Node) error {
 		if node.Live && !v.statuses()[id].Drained() {
 			return pgerr.New(pgerr.ObjectInUse, "node %d is live", id).WithHint("Drain it or stop it first.")

@@ -36,8 +36,6 @@ import (
 
 const (
 	sequencePrefix = "sequences/"
-	// drawnKey is written with every counter if etcd is the operator's. It is a landmark, which no counter can be, since those are deleted.
-	drawnKey = "sequences-drawn"
 
 	// A block doubles each time that one is used up within blockLifetime. So a
 	// quiet table has small gaps, and a bulk load seldom calls etcd.
@@ -80,7 +78,7 @@ func decodeCounter(sequence *Sequence, kvs []*mvccpb.KeyValue) (c counter, revis
 // Sequences hands out values on one node.
 type Sequences struct {
 	etcd      clientv3.KV
-	plane     *control.Plane
+	version   func() wire.Version
 	transport *transport.Transport
 	clock     *clock.Clock
 	holder    uint64        // names this process in a counter
@@ -137,7 +135,7 @@ func (b *block) takeBack(g grant) {
 
 // NewSequences returns a node's source of sequence values.
 func NewSequences(plane *control.Plane, t *transport.Transport, c *clock.Clock) *Sequences {
-	s := &Sequences{etcd: plane, plane: plane, transport: t, clock: c, holder: max(rand.Uint64(), manyHolders+1)}
+	s := &Sequences{etcd: plane, version: plane.Version, transport: t, clock: c, holder: max(rand.Uint64(), manyHolders+1)}
 	s.lease.etcd, s.lease.key = plane, leaseKey(t.Self())
 	counterMethod.Handle(t, s.serve)
 	return s
@@ -291,16 +289,9 @@ func (s *Sequences) update(ctx context.Context, sequence *Sequence, b *block, re
 		if records {
 			writes = append(writes, putRecord(former.Key(), former))
 		}
-		if s.plane.GuardsEtcd() {
-			writes = append(writes, clientv3.OpPut(drawnKey, ""))
-		}
 		var reply *clientv3.TxnResponse
 		conditions := append(fence.Conditions(), unchanged(key, revision))
 		reply, err = control.RetryIdempotent(s.etcd.Txn(ctx).If(conditions...).Then(writes...).Else(clientv3.OpGet(key)).Commit)
-		if err == nil && reply.Succeeded && s.plane.GuardsEtcd() { // or an old copy of etcd would hand the values out again
-			s.plane.NoteLandmark(drawnKey, reply.Header.Revision)
-			s.plane.AwaitLandmarks(ctx)
-		}
 		if err != nil || reply.Succeeded {
 			break
 		}
@@ -326,7 +317,7 @@ var errOthersHold = errors.New("catalog: other nodes may hold blocks of the sequ
 func (s *Sequences) Set(ctx context.Context, sequence *Sequence, value int64, called bool, fence control.Fence, publish func(Setval) error) (err error) {
 	r := requestFor(setLast, sequence)
 	r.Values.First, r.Called, r.Epoch = value, called, rand.Uint64()
-	if s.plane.Version() >= wire.V8 {
+	if s.version() >= wire.V8 {
 		r.Fence = fence
 	}
 	fault.Reach("sequence.setting")

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/schema/catalog"
 )
 
@@ -30,16 +31,17 @@ var errNoLease = pgerr.New(pgerr.CannotConnectNow, "this node has no schema leas
 
 // A grant is this node's lease on one version.
 type grant struct {
-	schema    *catalog.Schema
-	serial    uint64 // 0, unless the lease is a single commit's (HoldFor)
-	end       atomic.Int64
-	deadline  atomic.Int64 // the rawtime.Instant a period after it was last asked for at a new time
-	holds     atomic.Int64
-	lastRead  atomic.Int64 // the highest Hold.Now; a clock's `latest` can step back
-	retired   atomic.Bool  // it gives no more holds
-	confirmed atomic.Bool  // see confirmGrant
-	idle      chan struct{}
-	erased    chan struct{} // see giveBack
+	schema      *catalog.Schema
+	serial      uint64 // 0, unless the lease is a single commit's (HoldFor)
+	end         atomic.Int64
+	deadline    atomic.Int64 // the rawtime.Instant a period after it was last asked for at a new time
+	holds       atomic.Int64
+	lastRead    atomic.Int64                     // the highest Hold.Now; a clock's `latest` can step back
+	retired     atomic.Bool                      // it gives no more holds
+	confirmed   atomic.Bool                      // see confirmGrant
+	unnotarized atomic.Pointer[control.Sighting] // see notary.go
+	idle        chan struct{}
+	erased      chan struct{} // see giveBack
 }
 
 func newGrant(schema *catalog.Schema) *grant {
@@ -51,6 +53,9 @@ func (g *grant) endsAt() base.Timestamp { return base.Timestamp(g.end.Load()) }
 // isOverdue reports whether the lease has run out by the node's own clock. That can come before its end, since cluster time stands still
 // when the time quorum is ahead of the timekeeper, or there is none. To go on would be safe, but a lease is promised to last only a period.
 func (g *grant) isOverdue() bool { return int64(rawtime.Now()) >= g.deadline.Load() }
+
+// servesTables must be asked after endsAt, since a renewal stores the end last.
+func (g *grant) servesTables() bool { return g.confirmed.Load() && g.unnotarized.Load() == nil }
 
 // A Hold is a reference count that keeps the node from releasing a lease early. A
 // statement has one while it takes its schema and timestamp, and a commit while it runs.
@@ -108,11 +113,16 @@ func (h *Holder) hold(ctx context.Context, catalogOnly bool) (Hold, error) {
 			}
 			g.confirmed.Store(true)
 		}
+		if !catalogOnly {
+			if err := h.awaitNotaries(ctx, g); err != nil {
+				return Hold{}, err
+			}
+		}
 		// The count rises before retired is read, and retired is set before the
 		// count is read, so either this hold fails or the release waits for it.
 		g.holds.Add(1)
 		now, err := h.clock.Now()
-		if end := g.endsAt(); err == nil && Usable(end, now) && !g.isOverdue() && !g.retired.Load() && (catalogOnly || g.confirmed.Load()) {
+		if end := g.endsAt(); err == nil && Usable(end, now) && !g.isOverdue() && !g.retired.Load() && (catalogOnly || g.servesTables()) {
 			raise(&g.lastRead, int64(now.Latest))
 			return Hold{Schema: g.schema, End: end, Now: now.Latest, grant: g}, nil
 		}
@@ -152,6 +162,13 @@ func (h *Holder) check(g *grant) error {
 // AwaitVersion waits until the node leases that version or a later one. The
 // caller must have no hold, which could keep the version from being published.
 func (h *Holder) AwaitVersion(ctx context.Context, version uint64) error {
+	if err := h.awaitLeased(ctx, version); err != nil {
+		return err
+	}
+	return h.AwaitNotaries(ctx) // the caller may confirm the version to a client
+}
+
+func (h *Holder) awaitLeased(ctx context.Context, version uint64) error {
 	return h.await(ctx, func(g *grant) bool { return g.schema.Version >= version })
 }
 

@@ -116,13 +116,18 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 		return err
 	}
 	idempotent := isRead(request) || isMarked(metadata.FromOutgoingContext(ctx))
+	pin := pinOf(ctx)
 	for pause := minRetryPause; ; pause = min(2*pause, maxRetryPause) {
 		s, err := c.await(bounded)
+		if err == nil && !pin.allows(s) {
+			return ErrReconnected
+		}
 		if err == nil {
 			err = s.invoke(bounded, method, request, reply, options)
 		}
 		switch {
 		case err == nil:
+			pin.tie(s)
 			if r, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok && c.guard.Saw != nil {
 				c.guard.Saw(r.GetHeader().GetRevision())
 			}

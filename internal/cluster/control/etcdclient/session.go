@@ -47,6 +47,7 @@ const (
 // A session is one TCP connection to one member. It ends if a call is still slow after etcd's Raft
 // term has changed.
 type session struct {
+	number        uint64 // from 1
 	address       string
 	conn          *grpc.ClientConn
 	cluster, term uint64
@@ -62,7 +63,7 @@ type session struct {
 func (c *Client) keepSession(ctx context.Context) {
 	// A client stays with the etcd cluster that it first reached. A new cluster at the same
 	// addresses would be empty, and would let nodes win roles that others still hold.
-	var cluster uint64
+	var cluster, sessions uint64
 	for {
 		s := c.findMember(ctx, cluster)
 		if s == nil {
@@ -71,7 +72,8 @@ func (c *Client) keepSession(ctx context.Context) {
 			}
 			continue
 		}
-		cluster = s.cluster
+		sessions++
+		cluster, s.number = s.cluster, sessions
 		c.mu.Lock()
 		c.session = s
 		close(c.renewed)
