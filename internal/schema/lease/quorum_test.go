@@ -30,6 +30,8 @@ func newQuorumCluster(t *testing.T, period time.Duration) (c *cluster, cut func(
 		if err != nil {
 			t.Fatal(err)
 		}
+		// As with the embedded etcd, only the time needs the quorum. Silent notaries would hide a missing guard.
+		plane.SetNotaries(plane.AnswerAsNotary)
 		t.Cleanup(async.Spawn(own.Run))
 		if c.clock == nil {
 			c.clock, c.plane = own, plane
