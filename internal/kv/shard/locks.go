@@ -133,7 +133,7 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 	}
 	ctx, leasesEnded := withDeadline(ctx, req.TimeLeft), l.leasesEnded
 	reply := &shardapi.LockReply{Locked: make([]shardapi.LockedEntry, 0, len(req.Locks))}
-	size := 0
+	size, stamp := 0, uint32(0)
 	for i, target := range req.Locks {
 		if holder := l.overdueHolder(req, target); holder != (shardapi.ID{}) {
 			if req.Wait != shardapi.SkipLocked {
@@ -145,6 +145,9 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 		entry, holder, err := l.lockOne(ctx, req, target, req.MayDeadlock || i > 0)
 		if err != nil {
 			return nil, err
+		}
+		if stamp == 0 {
+			stamp = l.locks.Stamp(req.Txn)
 		}
 		if entry.Skipped && req.Wait != shardapi.SkipLocked {
 			reply.Holder = holder
@@ -164,12 +167,15 @@ func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi
 	if l.leasesEnded != leasesEnded || l.sealed {
 		return nil, errNotLeader // the locks granted since then were not transferred
 	}
-	if !l.stillHolds(req, reply) {
+	if !l.stillHolds(req, reply) || stamp != l.locks.Stamp(req.Txn) && len(reply.Locked) > 0 {
 		return nil, errNotLeader // they were broken during a wait, so the request starts again
 	}
 	l.locks.Confirm(req.Txn)
 	if req.Interactive {
 		reply.Term = l.term
+	}
+	if req.Stamped {
+		reply.Stamp = l.locks.TellStamp(req.Txn)
 	}
 	if req.Unconfirmed {
 		reply.LeaseEnd = l.servesUntil
@@ -187,7 +193,7 @@ func (l *leader) markLockServed(ctx context.Context, req *shardapi.LockRequest) 
 
 // holds reports whether a transaction has had its locks ever since they were granted.
 func (l *leader) holds(txn shardapi.ID, tenure shardapi.Tenure) bool {
-	return tenure.IsHeld() && l.locks.HasConfirmed(txn)
+	return tenure.IsHeld() && l.locks.HasConfirmed(txn) && (tenure.Stamp == 0 || tenure.Stamp == l.locks.Stamp(txn))
 }
 
 // vouchesFor reports whether nobody else can have had a lock that a transaction has lost. That is so if it had the lock

@@ -329,6 +329,8 @@ type LockRequest struct {
 	Confirm bool
 	// Unconfirmed says that At may be behind the time quorum, and asks for the reply's LeaseEnd and Vote. It is new in wire.V7.
 	Unconfirmed bool
+	// Stamped asks for the reply's Stamp. It is new in wire.V8.
+	Stamped bool
 }
 
 // A Tenure is what a transaction knows of the locks that a shard has granted it. It is zero if it relies on none.
@@ -337,6 +339,8 @@ type Tenure struct {
 	Lost bool   // a leader has since said that it does not have them
 	// ForUpdate says that some were granted in that mode. It is new in wire.V6.
 	ForUpdate bool
+	// Stamp, unless it is 0, tells these locks from any that a late copy of a request has taken since their loss. It is new in wire.V8.
+	Stamp uint32
 }
 
 // IsHeld reports whether the transaction relies on locks, and does not know them to be lost.
@@ -348,6 +352,9 @@ func (t *Tenure) Wire(c *wire.Codec) {
 	c.Bool(&t.Lost)
 	if c.Since(wire.V6, t.ForUpdate) {
 		c.Bool(&t.ForUpdate)
+	}
+	if c.Since(wire.V8, t.Stamp != 0) {
+		wire.Uint(c, &t.Stamp)
 	}
 }
 
@@ -372,6 +379,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 		wire.Int(c, &r.TimeLeft)
 		c.Bool(&r.Unconfirmed)
 	}
+	if c.Since(wire.V8, r.Stamped) {
+		c.Bool(&r.Stamped)
+	}
 }
 
 // A LockReply answers a prefix of its request's locks.
@@ -381,6 +391,7 @@ type LockReply struct {
 	Holder ID     // of the next lock, if that is why the reply stops short; with a redirect, one whose commit is overdue
 	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
 	Term   uint64 // the leader's
+	Stamp  uint32 // for the Tenure; new in wire.V8
 
 	// These answer an Unconfirmed request, and are new in wire.V7.
 	LeaseEnd base.Timestamp // of the leader's read lease: no successor had committed at or below it
@@ -399,6 +410,9 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	if c.Since(wire.V7, r.LeaseEnd != 0 || r.Vote != clock.Vote{}) {
 		wire.Int(c, &r.LeaseEnd)
 		r.Vote.Wire(c)
+	}
+	if c.Since(wire.V8, r.Stamp != 0) {
+		wire.Uint(c, &r.Stamp)
 	}
 }
 

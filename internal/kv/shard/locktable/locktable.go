@@ -23,6 +23,7 @@ package locktable
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -84,8 +85,10 @@ type holding[T comparable] struct {
 	locks       []*lock[T] // of which it is a holder
 	shared      []*lock[T] // and a sharer
 	since       time.Time
-	confirmed   bool // its gateway has been told that it holds a lock
-	transferred bool // an earlier leader granted the locks
+	stamp       uint32 // random and not 0; see Stamp
+	stampKnown  bool   // its gateway has been told the stamp
+	confirmed   bool   // its gateway has been told that it holds a lock
+	transferred bool   // an earlier leader granted the locks
 	stage       Stage
 	row         []byte // what it has Written
 }
@@ -363,7 +366,7 @@ func (t *Table[T]) grant(l *lock[T], txn T, mode Mode) {
 	}
 	h := t.byHolder[txn]
 	if h == nil {
-		h = &holding[T]{txn: txn, since: time.Now(), stage: working}
+		h = &holding[T]{txn: txn, since: time.Now(), stage: working, stamp: rand.Uint32() | 1}
 		t.byHolder[txn] = h
 	}
 	if mode.isShared() {
@@ -392,6 +395,23 @@ func (t *Table[T]) Confirm(txn T) {
 func (t *Table[T]) HasConfirmed(txn T) bool {
 	h := t.byHolder[txn]
 	return h != nil && h.confirmed
+}
+
+// Stamp returns a number that lasts until a transaction loses its locks, or 0 if it has none. HasConfirmed cannot tell that
+// alone: a late copy of an old request takes locks again and confirms them, and the gateway never sees its reply.
+func (t *Table[T]) Stamp(txn T) uint32 {
+	if h := t.byHolder[txn]; h != nil {
+		return h.stamp
+	}
+	return 0
+}
+
+// TellStamp is Stamp for a reply. From then on, a transfer keeps the stamp.
+func (t *Table[T]) TellStamp(txn T) uint32 {
+	if h := t.byHolder[txn]; h != nil {
+		h.stampKnown = true
+	}
+	return t.Stamp(txn)
 }
 
 // Has reports whether a transaction has been granted a lock in a mode.

@@ -21,12 +21,16 @@ const (
 type Held[T comparable] struct {
 	holder T
 	keys   []grantKey
+	stamp  uint32 // 0 unless the gateway knows it; new in wire.V8
 }
 
 // Wire implements wire.Message.
 func (h *Held[T]) Wire(c *wire.Codec) {
 	any(&h.holder).(wire.Message).Wire(c)
 	wire.Messages(c, &h.keys)
+	if c.Since(wire.V8, h.stamp != 0) {
+		wire.Uint(c, &h.stamp)
+	}
 }
 
 func (k *grantKey) Wire(c *wire.Codec) {
@@ -75,10 +79,13 @@ func (t *Table[T]) transfer(left int) (transferred []Held[T]) {
 		}
 		left -= size
 		first := Held[T]{holder: h.txn}
+		if h.stampKnown {
+			first.stamp = h.stamp
+		}
 		for _, l := range h.locks {
 			key := grantKey{l.key, l.modeOf(h)}
 			if i := l.position(h.txn); i > 0 {
-				behind[i] = append(behind[i], Held[T]{h.txn, []grantKey{key}})
+				behind[i] = append(behind[i], Held[T]{h.txn, []grantKey{key}, first.stamp})
 			} else {
 				first.keys = append(first.keys, key)
 			}
@@ -101,6 +108,9 @@ func New[T comparable](transferred []Held[T]) *Table[T] {
 				l = t.add(key.lockKey)
 			}
 			t.grant(l, held.holder, key.mode)
+		}
+		if h := t.byHolder[held.holder]; h != nil && held.stamp != 0 {
+			h.stamp, h.stampKnown = held.stamp, true
 		}
 	}
 	for _, h := range t.byHolder {
