@@ -34,7 +34,7 @@ Only the last was built. Our first draft tied nothing to a connection. A write c
 ## What it costs
 
 Nothing with the embedded etcd but a few atomic loads. With `--etcd`, a write that waits takes one more write and one more read in etcd, a round trip, and a synced file on the notaries. Concurrent writes share these.
-COST
+On three nodes of one overloaded machine, in three alternating runs, the median `CREATE TABLE` went from 12-15 ms to 23-27 ms, and an advisory lock with its release from 2 ms to 10-13 ms. An `INSERT` did not change.
 While most notaries are down, such writes get 57P03 after 5 s with an unknown outcome, and `drain` is among them. A node that starts then, or reconnects to etcd, serves only superusers.
 
 ## What is left
