@@ -34,7 +34,9 @@ func (h *Holder) recordNotarized(ctx context.Context, g *grant, r Record) (grant
 
 // AwaitNotaries comes before an answer that rests on the catalog, and that no repair of the cluster needs. It returns
 // at once, unless the notaries were late for the lease's last renewal.
-func (h *Holder) AwaitNotaries(ctx context.Context) error { return h.awaitNotaries(ctx, h.current.Load()) }
+func (h *Holder) AwaitNotaries(ctx context.Context) error {
+	return h.awaitNotaries(ctx, h.current.Load())
+}
 
 func (h *Holder) awaitNotaries(ctx context.Context, g *grant) error {
 	sighting := g.unnotarized.Load()
