@@ -164,6 +164,7 @@ This page is generated. [README.md](README.md) says how.
 | [4785](4785-what-is-left-of-p4-for-an-index-change.md) | The exceptions to P4 that an index change still has, and a way out of each | open. This is reasoning from [1033](1033-what-a-schema-change-waits-for.md), [2762](2762-a-write-leaves-a-doubt.md) and [2763](2763-start-again-as-often-as-it-must.md). No code was tried |
 | [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 | [6012](6012-an-absent-key-counts-only-in-a-live-index.md) | An absent key counts only in an index that still gets writes | current |
+| [6803](6803-a-committed-duplicate-may-fail-a-build.md) | A duplicate that was committed during a unique build may fail it | current |
 
 ### Bugs that independent checks found
 
@@ -604,6 +605,7 @@ This page is generated. [README.md](README.md) says how.
 | [6125](6125-a-bulk-job-retried-one-row-for-ever.md) | A bulk job retried one row for ever | current |
 | [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
 | [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
+| [6802](6802-a-late-request-confirmed-a-lost-lock.md) | A late copy of a request confirmed a lost lock | current |
 
 ## Foreign keys and constraints
 
@@ -1233,6 +1235,7 @@ This page is generated. [README.md](README.md) says how.
 | [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
 | [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
 | [1770](1770-found-a-cluster-only-on-request.md) | A cluster is founded only on request | current |
+| [6800](6800-the-time-quorum-notarizes-etcd.md) | The time quorum notarizes the operator's etcd | current |
 
 ### Bugs that independent checks found
 
@@ -1261,10 +1264,11 @@ This page is generated. [README.md](README.md) says how.
 | [2435](2435-a-second-cluster-joined-the-first.md) | The founders of a second cluster joined the first | current |
 | [2436](2436-a-copied-address-restarted-a-sound-node.md) | A copied --advertise restarted a sound node | current |
 | [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
-| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
+| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current, but its proof is wrong: see [6800](6800-the-time-quorum-notarizes-etcd.md) |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
-| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | current |
+| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | superseded by [6800](6800-the-time-quorum-notarizes-etcd.md), whose mark covers every write |
+| [6801](6801-one-node-alone-remembered-ddl.md) | One node alone remembered confirmed DDL | current |
 
 ## The storage engine and bulk loads
 
@@ -1473,6 +1477,7 @@ This page is generated. [README.md](README.md) says how.
 | [6414](6414-a-cursor-read-on-after-a-revoke.md) | A cursor read on after a REVOKE | current |
 | [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
 | [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
+| [6804](6804-the-image-and-the-unit.md) | The image had no root certificates, and the unit stopped with its worker | current |
 
 ## Fault tests and the checker
 
