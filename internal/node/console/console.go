@@ -41,7 +41,8 @@ var queries = map[string]string{
 	"vitals":     "SELECT * FROM ledgerline.vitals ORDER BY node",
 	"findings":   "SELECT * FROM ledgerline.findings ORDER BY degrades DESC LIMIT 30",
 	// A number of JavaScript cannot hold a queryid.
-	"statements": `SELECT queryid::text, query, rolname, calls, rows, total_ms, p99_ms, max_ms, indexes, latest_p50_ms, former_indexes, former_p50_ms
+	"statements": `SELECT queryid::text, query, rolname, calls, rows, total_ms, p99_ms, max_ms, indexes, latest_p50_ms, former_indexes, former_p50_ms,
+		(SELECT datname FROM pg_database WHERE oid = dbid AND datname <> current_database()) AS database
 		FROM ledgerline.statements LEFT JOIN pg_roles ON oid = userid ORDER BY total_ms DESC LIMIT 50`,
 	"advice": `SELECT action, statement, reason, queryids::text[], seconds_saved_a_day, build_seconds, extra_shards_per_write FROM ledgerline.advice`,
 }

@@ -15,7 +15,7 @@ import (
 func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
 		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision founded flaws",
-		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Expiry Columns Indexes Checks Offline Revision CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
+		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Expiry Columns Indexes Checks Offline Revision MadeAt CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
 		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt Comment Generated",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment Granted",

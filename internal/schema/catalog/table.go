@@ -53,6 +53,8 @@ type Table struct {
 	Revision   uint64      `json:",omitzero"`
 	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE
 	Rewritten  *Rewrite    `json:",omitempty"` // how its rows came to be in its primary index, if a job put them there
+	// MadeAt is when a table was installed, with the indexes that have no ReadableAt. Only the advice reads it. It is set only since wire.V8.
+	MadeAt base.Timestamp `json:",omitzero"`
 	// CopiedAt is the Revision of its last change by a block that had copied it without a lock, or that
 	// enabled a trigger which is gone again. A row that was written under an earlier one has missed the copy.
 	CopiedAt uint64 `json:",omitzero"`

@@ -25,6 +25,7 @@ import (
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/stats"
+	"ledgerline/internal/value/expr"
 )
 
 // maxStatements bounds the work: the others take less time than each of these.
@@ -56,13 +57,14 @@ type advisor struct {
 	statements []*statement
 	tuned      []*statement // those of them for which indexes are sought
 	present    design
+	layout     layout
 	lastID     base.IndexID // of the indexes that do not exist, which count down
 	err        error        // once it is set, all costs are infinite
 }
 
 // Advise returns the indexes to create and then those to drop, each by what they save.
 func Advise(in Input) ([]Advice, error) {
-	a := &advisor{Input: in, present: design{}, lastID: math.MaxInt32}
+	a := &advisor{Input: in, present: design{}, layout: layoutOf(in.Planner.Schema), lastID: math.MaxInt32}
 	a.Planner.Statistics = steady(in.Planner)
 	for _, t := range in.Planner.Schema.Tables() {
 		a.present[t.ID] = t
@@ -124,8 +126,38 @@ func (d design) having(table catalog.TableID, indexes []*catalog.Index) design {
 	return changed
 }
 
-// about begins a statement with some words, and the name of a table or of its index as the session that asks must write it.
-func (a *advisor) about(t *catalog.Table, words, name string) string {
-	schema, path := a.Planner.Schema, a.Planner.Path
-	return path.Entering(schema.HomeOf(t).Database) + words + schema.SpelledIn(path, t.Sibling(name))
+// about returns a statement with the name of a table, or of its index, between some words. It may be pasted into any
+// session, so the name leaves out only what the cluster has one of. In another database it finds nothing.
+func (a *advisor) about(t *catalog.Table, before, name, after string) string {
+	schema := a.Planner.Schema
+	database, spelled := schema.DatabaseOf(t.Namespace), schema.Qualified(t.Sibling(name))
+	switch a.layout {
+	case oneNamespace:
+		spelled = schema.SpelledIn(a.Planner.Path, t.Sibling(name))
+	case manyDatabases:
+		spelled = expr.QuoteIdentifier(database.Name) + "." + spelled
+	}
+	if entering := a.Planner.Path.Entering(database.Name); entering != "" { // psql sends the statements one by one
+		return "BEGIN; " + entering + before + spelled + after + "; COMMIT"
+	}
+	return before + spelled + after
+}
+
+// A layout says how many scopes a cluster has.
+type layout int
+
+const (
+	oneNamespace layout = iota
+	oneDatabase
+	manyDatabases
+)
+
+func layoutOf(schema *catalog.Schema) layout {
+	switch {
+	case len(schema.Members(catalog.Cluster)) > 1:
+		return manyDatabases
+	case len(schema.Members(catalog.MainDatabase)) > 1:
+		return oneDatabase
+	}
+	return oneNamespace
 }

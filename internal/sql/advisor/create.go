@@ -272,7 +272,7 @@ func (a *advisor) caveat(c *candidate, d design) string {
 func (a *advisor) creation(c *candidate, earlier []Advice) Advice {
 	t := a.Planner.Schema.TableByID(c.table)
 	if c.invisible != nil {
-		return Advice{Table: t, Index: c.invisible, Statement: a.about(t, "ALTER INDEX ", c.invisible.Name) + " SET (visible = true)"}
+		return Advice{Table: t, Index: c.invisible, Statement: a.about(t, "ALTER INDEX ", c.invisible.Name, " SET (visible = true)")}
 	}
 	named := t.Clone()
 	for _, advice := range earlier {
@@ -281,7 +281,7 @@ func (a *advisor) creation(c *candidate, earlier []Advice) Advice {
 	named.Indexes = append(named.Indexes, &catalog.Index{Keys: c.index.Keys, Local: c.index.Local})
 	a.Planner.Schema.NameIndexes(named)
 	index := named.Indexes[len(named.Indexes)-1]
-	statement := a.about(t, a.extensionsFor(t, index)+"CREATE INDEX "+expr.QuoteIdentifier(index.Name)+" ON ", t.Name) + " " + index.ShortDefinition(t)
+	statement := a.about(t, a.extensionsFor(t, index)+"CREATE INDEX "+expr.QuoteIdentifier(index.Name)+" ON ", t.Name, " "+index.ShortDefinition(t))
 	return Advice{Table: t, Index: index, Sampled: c.sampled, Statement: statement}
 }
 

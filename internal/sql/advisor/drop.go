@@ -43,7 +43,7 @@ func (m Mark) reason() string {
 }
 
 func (a *advisor) drop(t *catalog.Table, index *catalog.Index, reason string) Advice {
-	advice := Advice{Drop: true, Table: t, Index: index, Statement: a.about(t, "DROP INDEX ", index.Name), Reason: reason}
+	advice := Advice{Drop: true, Table: t, Index: index, Statement: a.about(t, "DROP INDEX ", index.Name, ""), Reason: reason}
 	for _, s := range a.statements {
 		if s.maintains(t.ID, index) && s.Calls > 1 { // what has run once is taken for a load
 			added := time.Duration(min(s.Calls, s.Rows))*statementTime + time.Duration(s.Rows)*rowTime

@@ -55,13 +55,14 @@ type write struct {
 
 // readStatements adds up the users' counts of each statement, and plans it as things are.
 func (a *advisor) readStatements() {
-	byID := map[int64]*statement{}
+	byKey := map[querystats.Key]*statement{}
 	for _, summary := range a.Statements {
-		if s := byID[summary.ID]; s != nil {
+		key := querystats.Key{ID: summary.ID, Place: summary.Place}
+		if s := byKey[key]; s != nil {
 			s.Add(summary)
-		} else if summary.Example != nil && len(byID) < maxStatements {
+		} else if summary.Example != nil && len(byKey) < maxStatements {
 			s = &statement{Summary: new(*summary), searched: map[catalog.TableID][]int{}, costs: map[string]float64{}}
-			byID[s.ID] = s
+			byKey[key] = s
 			if a.describe(s) {
 				a.statements = append(a.statements, s)
 			}
@@ -73,6 +74,13 @@ func (a *advisor) readStatements() {
 // describe fills a statement in. It reports false if that no longer fits the schema.
 func (a *advisor) describe(s *statement) bool {
 	own := a.decode(s.Example)
+	if s.Database != 0 { // its name may have passed to another
+		database := a.Planner.Schema.Scope(s.Database)
+		if database == nil {
+			return false
+		}
+		own.path.Database = database.Name
+	}
 	if len(a.tuned) == maxTuned {
 		own.runs = []run{{own.runs[0].args, 1}}
 	}

@@ -30,6 +30,7 @@ var (
 type statementsRequest struct {
 	Examples, Plans bool
 	SamplesAMinute  int
+	Places          bool
 }
 
 func (r *statementsRequest) Wire(c *wire.Codec) {
@@ -37,6 +38,9 @@ func (r *statementsRequest) Wire(c *wire.Codec) {
 	if c.Since(wire.V7, r.Plans || r.SamplesAMinute != 0) {
 		c.Bool(&r.Plans)
 		wire.Int(c, &r.SamplesAMinute)
+	}
+	if c.Since(wire.V8, r.Places) {
+		c.Bool(&r.Places)
 	}
 }
 
@@ -54,11 +58,13 @@ const (
 // requestFor leaves out what older nodes lack, until the cluster has been upgraded.
 func (s *Service) requestFor(ctx context.Context, detail Detail) (*statementsRequest, error) {
 	upgraded := s.plane.Version() >= wire.V7
+	request := &statementsRequest{Examples: detail == Examples, Plans: detail == Plans && upgraded, Places: s.plane.Version() >= wire.V8}
 	if detail != Samples || !upgraded {
-		return &statementsRequest{Examples: detail == Examples, Plans: detail == Plans && upgraded}, nil
+		return request, nil
 	}
 	nodes, err := s.plane.Nodes(ctx)
-	return &statementsRequest{SamplesAMinute: max(clusterSamplesAMinute/max(len(nodes), 1), 2)}, err
+	request.SamplesAMinute = max(clusterSamplesAMinute/max(len(nodes), 1), 2)
+	return request, err
 }
 
 type statementsReply struct {
@@ -86,7 +92,7 @@ func (r *tablesReply) Wire(c *wire.Codec) {
 
 // A Reset names the entries to forget. Its zero value names all.
 type Reset struct {
-	Key     // an ID of 0 stands for any
+	Key     // an ID or a Database of 0 stands for any
 	OneRole bool
 }
 
@@ -95,6 +101,9 @@ func (r *Reset) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Role)
 	wire.Int(c, &r.ID)
 	c.Bool(&r.OneRole)
+	if c.Since(wire.V8, r.Database != 0) {
+		wire.Uint(c, &r.Database)
+	}
 }
 
 // A Service is a node's Store, with its access to those of all nodes.
@@ -158,6 +167,12 @@ func (s *Service) Tables(ctx context.Context) (counts map[catalog.TableID]TableC
 
 // Reset has every node forget some statements.
 func (s *Service) Reset(ctx context.Context, r Reset) (silent []base.NodeID, err error) {
+	if s.plane.Version() < wire.V8 { // all statements are then shown as the main database's
+		if r.Database != 0 && r.Database != catalog.MainDatabase {
+			return nil, nil
+		}
+		r.Database = 0
+	}
 	return askAll(ctx, s, resetMethod, &r, func(*wire.Empty) {})
 }
 

@@ -1,7 +1,7 @@
 // Package querystats counts the executions of each statement, and what they do to each table. It is
 // behind pg_stat_statements, pg_stat_user_tables, and ledgerline.statements, wait_history and advice.
 //
-// A gateway counts its own clients' statements, by user and fingerprint. Whoever reads asks every node, and adds up.
+// A gateway counts its own clients' statements, by user, database and fingerprint. Whoever reads asks every node, and adds up.
 // An entry also keeps an Example of its statement, so that the planner can try indexes on it.
 //
 // Invariants:
@@ -33,13 +33,22 @@ const (
 	// MaxTextBytes bounds the text that is shown. A longer statement has no Example.
 	MaxTextBytes = 16 << 10
 	// entryBytes is what an entry takes beside its texts and arguments, with its place in the map.
-	entryBytes = 320
+	entryBytes = 352
 )
 
 // A Key names an entry.
 type Key struct {
 	Role uint32 // see catalog.Role.ID
 	ID   int64  // see syntax.QueryID
+	Place
+}
+
+// A Place says where a statement has run. Equal texts in different places are about different tables.
+// It is zero in what nodes exchange before wire.V8.
+type Place struct {
+	Database catalog.TableID
+	// Namespaces is a hash of those of the statement's tables. Only the advice keeps their counts apart.
+	Namespaces uint64
 }
 
 // A Store has one node's counts.
@@ -102,12 +111,15 @@ type Statement struct {
 // A Ref is where one session counts one statement. Its zero value has found no entry.
 type Ref struct {
 	entry   *entry
+	path    catalog.Path
 	example int64 // the serial number of the entry's example, if that has the statement's very text and types
 	tables  tableRefs
 }
 
-// Found reports whether Record can do without a call of Find.
-func (r *Ref) Found() bool { return r.entry != nil && !r.entry.gone.Load() }
+// Found reports whether Record can do without a call of Find, for an execution under a path.
+func (r *Ref) Found(path catalog.Path) bool {
+	return r.entry != nil && !r.entry.gone.Load() && r.path == path
+}
 
 // Find points a Ref at the entry of a statement, which it adds if there is none.
 func (s *Store) Find(r *Ref, statement *Statement) {
@@ -117,7 +129,7 @@ func (s *Store) Find(r *Ref, statement *Statement) {
 	if r.entry == nil || r.entry.example.Load().yieldsTo(statement) {
 		r.entry = s.add(statement)
 	}
-	r.example = r.entry.example.Load().serialFor(statement)
+	r.path, r.example = statement.Path, r.entry.example.Load().serialFor(statement)
 }
 
 // add adds a statement's entry, or gives the one that there is a new example.
@@ -169,7 +181,7 @@ func (s *Store) reset(r *Reset) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, e := range s.entries {
-		if (!r.OneRole || key.Role == r.Role) && (r.ID == 0 || key.ID == r.ID) {
+		if (!r.OneRole || key.Role == r.Role) && (r.ID == 0 || key.ID == r.ID) && (r.Database == 0 || key.Database == r.Database) {
 			s.remove(e)
 		}
 	}

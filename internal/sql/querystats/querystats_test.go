@@ -100,7 +100,7 @@ func TestAFloodKeepsTheCostlyStatementAndTheBound(t *testing.T) {
 		t.Errorf("the sums have %d statements, the first with %d calls", len(kept), kept[0].Calls)
 	}
 	s.reset(new(Reset))
-	if s.bytes != 0 || prepared[0][each-1].Found() {
+	if s.bytes != 0 || prepared[0][each-1].Found(catalog.Path{}) {
 		t.Errorf("a reset leaves %d bytes, or a Ref", s.bytes)
 	}
 }
@@ -122,7 +122,7 @@ func BenchmarkRecord(b *testing.B) {
 	s, started := NewStore(1<<20), time.Now()
 	b.ReportAllocs()
 	b.RunParallel(func(pb *testing.PB) {
-		for ref, tally := find(s, 1, "SELECT"), new(Tally); pb.Next() && ref.Found(); {
+		for ref, tally := find(s, 1, "SELECT"), new(Tally); pb.Next() && ref.Found(catalog.Path{}); {
 			began := time.Since(started)
 			run(s, ref, tally, time.Since(started)-began)
 		}

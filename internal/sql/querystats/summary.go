@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
 )
 
 // A Summary has the counts of a statement, on one node or on all.
@@ -43,6 +44,10 @@ func (s *Summary) Wire(c *wire.Codec) {
 	if c.Since(wire.V7, len(s.Plans)+len(s.Samples) > 0) {
 		wire.Messages(c, &s.Plans)
 		wire.Messages(c, &s.Samples)
+	}
+	if c.Since(wire.V8, s.Place != Place{}) {
+		wire.Uint(c, &s.Database)
+		wire.Uint(c, &s.Namespaces)
 	}
 }
 
@@ -86,7 +91,7 @@ func (s *Summary) Bytes() int {
 		size += planBytes + len(p.Indexes) + bucketBytes*len(p.Times)
 	}
 	if s.Example != nil {
-		size += exampleBytes + len(s.Example.Text) + 4*len(s.Example.Types)
+		size += exampleBytes + len(s.Example.Text) + len(s.Example.Path.Search) + 4*len(s.Example.Types)
 		for _, args := range s.Example.Args {
 			size += len(args)
 		}
@@ -98,7 +103,11 @@ func (s *Summary) Bytes() int {
 func (s Summary) detached() *Summary {
 	s.Text, s.Plans = strings.Clone(s.Text), mergePlans(s.Plans)
 	if e := s.Example; e != nil {
-		s.Example = &Example{Text: strings.Clone(e.Text), Types: e.Types}
+		path := catalog.Path{
+			Database: strings.Clone(e.Path.Database), User: strings.Clone(e.Path.User),
+			Search: catalog.SearchList(strings.Clone(string(e.Path.Search))),
+		}
+		s.Example = &Example{Text: strings.Clone(e.Text), Path: path, Types: e.Types}
 		for _, args := range e.Args {
 			s.Example.Args = append(s.Example.Args, bytes.Clone(args))
 		}
@@ -126,6 +135,11 @@ func (s *Store) readStatements(r statementsRequest) *statementsReply {
 		}
 		if r.Examples {
 			summary.Example = e.example.Load().read()
+		} else {
+			summary.Namespaces = 0
+		}
+		if !r.Places {
+			summary.Place = Place{}
 		}
 		reply.Statements = append(reply.Statements, summary)
 	}
@@ -163,6 +177,7 @@ func (s *sums) add(summaries []Summary) {
 // sorted has the costliest first.
 func (s *sums) sorted() []*Summary {
 	return slices.SortedFunc(maps.Values(s.byKey), func(a, b *Summary) int {
-		return cmp.Or(cmp.Compare(b.TimeADay, a.TimeADay), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role))
+		return cmp.Or(cmp.Compare(b.TimeADay, a.TimeADay), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role),
+			cmp.Compare(a.Database, b.Database), cmp.Compare(a.Namespaces, b.Namespaces))
 	})
 }

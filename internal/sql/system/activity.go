@@ -184,7 +184,7 @@ func (c Cluster) locksView() *plan.Source {
 					}
 					key := codec.NewTable(table).Index(index.ID).Describe(entry.Key)
 					rows = append(rows, row{
-						text("tuple"), integer(1), integer(table.ID), null, null, null, null, null, null,
+						text("tuple"), databaseHolding(schemaOf(env), table), integer(table.ID), null, null, null, null, null, null,
 						null, text(fmt.Sprint(entry.Txn.Gateway, "/", entry.Txn.Sequence)), orNull(pidOf(entry.Txn), pidDatum),
 						text(tupleLockModes[entry.Mode]), datum.NewBool(granted), datum.NewBool(false), since,
 						label(env, table.FullName()), label(env, table.Sibling(index.Name)), text("(" + key.Columns + ")=(" + key.Values + ")"), integer(id),

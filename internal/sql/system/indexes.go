@@ -65,10 +65,15 @@ func unreadSince(env *expr.Env, index *catalog.Index, lastRead base.Timestamp, o
 		}
 		return ""
 	}
-	if index.ReadableAt == 0 { // it came with its table
+	t, published := schemaOf(env).Published().IndexByID(index.ID)
+	if published == nil { // the reader's own block has made it
+		return ""
+	}
+	madeAt := max(index.ReadableAt, t.MadeAt)
+	if madeAt == 0 { // it came with its table, before wire.V8
 		return "since it was made"
 	}
-	if built := onWall(index.ReadableAt).Time().Add(-time.Second); time.Since(built) >= sessionOf(env).NewIndexGrace() {
+	if built := onWall(madeAt).Time().Add(-time.Second); time.Since(built) >= sessionOf(env).NewIndexGrace() {
 		return "since it was built, " + humanize.Time(built)
 	}
 	return ""

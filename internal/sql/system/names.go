@@ -34,3 +34,8 @@ func findName(env *expr.Env, text string) catalog.Name {
 func databaseID(env *expr.Env, name string) datum.Datum {
 	return orNull(schemaOf(env).Database(name), func(t *catalog.Table) datum.Datum { return integer(t.ID) })
 }
+
+// databaseHolding returns the OID of the database that has an object.
+func databaseHolding(schema *catalog.Schema, t *catalog.Table) datum.Datum {
+	return orNull(schema.DatabaseOf(t.Namespace), func(database *catalog.Table) datum.Datum { return integer(database.ID) })
+}

@@ -20,7 +20,7 @@ func (c Cluster) statementTimesView() *plan.Source {
 	return &plan.Source{
 		Name: "ledgerline.statements",
 		Columns: columns(`userid oid, queryid bigint, query text, calls bigint, rows bigint, total_ms float, p50_ms float, p95_ms float, p99_ms float,
-			max_ms float, indexes text, latest_p50_ms float, former_indexes text, former_p50_ms float`),
+			max_ms float, indexes text, latest_p50_ms float, former_indexes text, former_p50_ms float, dbid oid`),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			statements, err := c.visibleStatements(env, querystats.Plans)
 			for _, s := range statements {
@@ -42,7 +42,7 @@ func (c Cluster) statementTimesView() *plan.Source {
 					}
 				}
 				if s.Calls > 0 {
-					rows = append(rows, r)
+					rows = append(rows, append(r, databaseOf(s)))
 				}
 			}
 			return rows, err
@@ -56,7 +56,7 @@ func (c Cluster) waitHistoryView() *plan.Source {
 	for cause := range len(stage.Totals{}) {
 		list += fmt.Sprintf(", %v_ms float", stage.Cause(cause))
 	}
-	header := columns(list)
+	header := columns(list + ", dbid oid")
 	return &plan.Source{
 		Name: "ledgerline.wait_history", Columns: header,
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
@@ -75,7 +75,7 @@ func (c Cluster) waitHistoryView() *plan.Source {
 					for _, d := range x.Waits {
 						r = append(r, milliseconds(d))
 					}
-					rows = append(rows, r)
+					rows = append(rows, append(r, databaseOf(s)))
 				}
 			}
 			return rows, nil

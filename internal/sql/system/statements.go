@@ -57,6 +57,10 @@ func userOf(s *querystats.Summary) datum.Datum {
 	return integer(cmp.Or(s.Role, pgcatalog.AdministratorOID))
 }
 
+func databaseOf(s *querystats.Summary) datum.Datum {
+	return integer(cmp.Or(s.Database, catalog.MainDatabase))
+}
+
 func (c Cluster) statementsView() *plan.Source {
 	return &plan.Source{
 		Name: "pg_stat_statements", Columns: statementColumns,
@@ -69,7 +73,7 @@ func (c Cluster) statementsView() *plan.Source {
 			statements, err := c.visibleStatements(env, querystats.NoDetail)
 			for _, s := range statements {
 				r := append(make(row, 0, len(zeros)),
-					userOf(s), integer(int64(catalog.MainDatabase)), datum.NewBool(true), integer(s.ID), text(s.Text),
+					userOf(s), databaseOf(s), datum.NewBool(true), integer(s.ID), text(s.Text),
 					integer(0), ms(0), ms(0), ms(0), ms(0), ms(0),
 					integer(s.Calls), ms(s.Total), ms(s.Shortest), ms(s.Longest), datum.NewFloat(s.Mean()/1e6), ms(s.Deviation), integer(s.Rows))
 				if s.Calls > 0 { // or it has only ever been cancelled
@@ -98,11 +102,8 @@ func (c Cluster) statementFunctions() (overloads []*expr.Func) {
 		for i := range args.Len() {
 			given[i] = args.At(i).Int()
 		}
-		user, database := uint32(given[0]), given[1]
-		if database != 0 && database != int64(catalog.MainDatabase) {
-			return text(""), nil
-		}
-		which := querystats.Reset{Key: querystats.Key{ID: given[2]}, OneRole: user != 0}
+		user, place := uint32(given[0]), querystats.Place{Database: catalog.TableID(given[1])}
+		which := querystats.Reset{Key: querystats.Key{ID: given[2], Place: place}, OneRole: user != 0}
 		if user != pgcatalog.AdministratorOID {
 			which.Role = user
 		}

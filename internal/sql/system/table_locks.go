@@ -42,16 +42,16 @@ func withoutColumns(entries []tablelock.Entry) []tablelock.Entry {
 // tableLockRow returns a row of pg_locks. A lock that is only due has a type of its own, since it blocks no reader or writer.
 func (c Cluster) tableLockRow(env *expr.Env, entry tablelock.Entry) row {
 	null := datum.Null
-	kind, name, since := "relation", null, null
+	kind, database, name, since := "relation", null, null, null
 	if entry.Kind.IsDue() {
 		kind = "definition"
 	}
 	if t := schemaOf(env).ObjectByID(entry.Table); t != nil {
-		name = label(env, t.FullName())
+		database, name = databaseHolding(schemaOf(env), t), label(env, t.FullName())
 	} else if t := schemaOf(env).Published().ObjectByID(entry.Table); t != nil {
-		name = label(env, t.FullName())
+		database, name = databaseHolding(schemaOf(env).Published(), t), label(env, t.FullName())
 	} else if found, ok := schemaOf(env).Published().SequenceWith(catalog.SequenceID(entry.Table)); ok {
-		name = label(env, found.FullName())
+		database, name = databaseHolding(schemaOf(env).Published(), found.Record), label(env, found.FullName())
 		if !found.InColumn() {
 			entry.Table = found.Record.ID
 		}
@@ -60,7 +60,7 @@ func (c Cluster) tableLockRow(env *expr.Env, entry tablelock.Entry) row {
 		since = c.wallClock(env)(entry.Began)
 	}
 	return row{
-		text(kind), integer(1), integer(entry.Table), null, null, null, null, null, null,
+		text(kind), database, integer(entry.Table), null, null, null, null, null, null,
 		null, null, orNull(entry.PID, pidDatum), text(entry.Mode.String()), datum.NewBool(entry.Granted), datum.NewBool(entry.Kind == tablelock.Implicit && entry.Granted), since,
 		name, null, null, null,
 	}

@@ -27,7 +27,7 @@ function statements() {
   const advised = statement => (current('advice') ?? []).filter(row => row.action === 'create' && row.queryids.includes(statement.queryid));
   return card('statements', ['Costliest statements', h('small', 'of the nodes that answer, since they started')], null, rows => rows.length ? table(rows, [
     ['Statement', row => [h('code.query', row.query), advised(row).map(({statement}) => h('p.advised', pill('good', 'needs'), h('code.whole', statement)))]],
-    ['User', row => row.rolname ?? '–'], ['>Calls', row => count(row.calls)], ['>Rows a call', row => count(row.rows / row.calls)],
+    ['User', row => (row.rolname ?? '–') + (row.database ? ` in ${row.database}` : '')], ['>Calls', row => count(row.calls)], ['>Rows a call', row => count(row.rows / row.calls)],
     ['>Median', median], ['>p99', row => figure(row.p99_ms, milliseconds)], ['>Longest', row => milliseconds(row.max_ms)],
     ['>Total', row => [duration(row.total_ms / 1000), meter(row.total_ms / largest(rows, row => row.total_ms))]],
   ]) : h('p.empty', 'No statement has run yet.'));

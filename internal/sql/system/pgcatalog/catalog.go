@@ -167,6 +167,8 @@ func (c *Catalog) source(t *table) *plan.Source {
 	source := &plan.Source{Name: t.name, OID: t.oid, Columns: t.columns, Rows: rows}
 	if fillers[t.name] != nil {
 		source.Large = largeSource{c, t}
+	} else if t.name == "pg_stat_all_tables" {
+		source.Large = tableStatistics{c, t}
 	}
 	return source
 }

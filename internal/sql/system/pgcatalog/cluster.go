@@ -49,29 +49,6 @@ func (s *snapshot) fillAuthID(w *writer) {
 	}
 }
 
-// fillTableStatistics leaves the columns about dead rows, VACUUM and ANALYZE NULL.
-func (c *Catalog) fillTableStatistics(w *writer) error {
-	var tables []*catalog.Table
-	for _, r := range c.snapshot(w.env).relations {
-		if r.kind == tableKind && r.table != nil || r.kind == materializedKind {
-			tables = append(tables, r.table)
-		}
-	}
-	all, err := c.storage.TableStatistics(w.env, tables)
-	const always = "relid schemaname relname n_live_tup"
-	for i, statistics := range all {
-		names, values := always, []any{uint32(tables[i].ID), c.snapshot(w.env).schema.ScopeName(tables[i].Namespace), tables[i].Name, statistics.Rows}
-		if statistics.Counts != nil {
-			names += " seq_scan seq_tup_read idx_scan idx_tup_fetch n_tup_ins n_tup_upd n_tup_del"
-			for _, count := range statistics.Counts {
-				values = append(values, count)
-			}
-		}
-		w.columns(names)(values...)
-	}
-	return err
-}
-
 // fillIndexStatistics gives the reads of ledgerline.indexes as idx_scan, which is where tools look for unused indexes.
 func (c *Catalog) fillIndexStatistics(w *writer) error {
 	indexes := slices.DeleteFunc(slices.Clone(c.snapshot(w.env).relations), func(r *relation) bool { return r.index == nil })
