@@ -18,13 +18,15 @@ import (
 // A firing has the triggers of one attempt at a statement. It implements table.Triggers.
 //
 // Triggers run at the gateway, inside the statement's transaction, so an attempt that is undone takes their writes
-// with it. AFTER triggers wait until the statement has run its foreign keys' actions and checked its constraints.
+// with it. AFTER triggers wait in a queue. They fire among the foreign keys' actions, and the rest once the statement has
+// checked its constraints.
 type firing struct {
 	session    *Session
 	env        *expr.Env // the statement's
 	statements []firedStatement
 	ended      bool // the statement's own AFTER triggers are in the queue
 	queue      []afterEvent
+	fired      int // so many of the queue
 }
 
 // A firedStatement is a table and an event whose BEFORE triggers have fired.
@@ -39,11 +41,12 @@ type afterEvent struct {
 	trigger   *catalog.Trigger
 	event     catalog.Events
 	isPartial bool
+	position  int    // see table.Change
 	rows      []byte // the old one and then the new one, where a row trigger has such
 }
 
 // afterEventBytes is what an afterEvent takes in a queue that grows, without its rows.
-const afterEventBytes = 96
+const afterEventBytes = 112
 
 // begin fires the BEFORE triggers of a plan's statement.
 func (f *firing) begin(planned *plan.Plan) (err error) {
@@ -108,11 +111,6 @@ func (f *firing) find(c table.Change) int {
 }
 
 func (f *firing) BeforeStatement(c table.Change) error {
-	if c.IsAction {
-		if err := f.endStatement(); err != nil {
-			return err
-		}
-	}
 	if f.find(c) >= 0 {
 		return nil
 	}
@@ -129,7 +127,7 @@ func (f *firing) AfterStatement(c table.Change) error {
 	}
 	fired.first = len(f.queue)
 	_, err := f.each(c, false, false, func(trigger *catalog.Trigger) (bool, error) {
-		f.queue = append(f.queue, afterEvent{table: c.Table, trigger: trigger, event: c.Event})
+		f.queue = append(f.queue, afterEvent{table: c.Table, trigger: trigger, event: c.Event, position: c.Position})
 		return true, f.env.Memory.Grow(afterEventBytes, "the calls of AFTER triggers")
 	})
 	fired.end = len(f.queue)
@@ -137,7 +135,7 @@ func (f *firing) AfterStatement(c table.Change) error {
 }
 
 // endStatement calls AfterStatement for the statement's own writes, which end before its first action.
-func (f *firing) endStatement() (err error) {
+func (f *firing) endStatement(writes int) (err error) {
 	if f.ended {
 		return nil
 	}
@@ -147,6 +145,7 @@ func (f *firing) endStatement() (err error) {
 		slices.Reverse(f.statements[:2])
 	}
 	for i := 0; i < len(f.statements) && err == nil; i++ {
+		f.statements[i].Position = writes
 		err = f.AfterStatement(f.statements[i].Change)
 	}
 	return err
@@ -179,18 +178,42 @@ func (f *firing) AfterRow(c table.Change) error {
 			rows = datum.AppendValues(datum.AppendValues(nil, c.Old), c.New)
 			bytes += cap(rows)
 		}
-		f.queue = append(f.queue, afterEvent{c.Table, trigger, c.Event, c.IsPartial, rows})
+		f.queue = append(f.queue, afterEvent{c.Table, trigger, c.Event, c.IsPartial, c.Position, rows})
 		return true, f.env.Memory.Grow(bytes, "the rows of AFTER triggers")
 	})
 	return err
 }
 
-// finish fires the AFTER triggers.
+func (f *firing) AreWaiting(writes int) (bool, error) {
+	err := f.endStatement(writes)
+	return f.fired < len(f.queue), err
+}
+
+// actionName is how PostgreSQL names the triggers that are its foreign keys' actions. A row's triggers fire in the order of their names.
+const actionName = "RI_ConstraintTrigger_a"
+
+func (f *firing) BeforeAction(position int) error {
+	return f.fireWhile(func(e afterEvent) bool {
+		return e.position < position || e.position == position && (!e.trigger.EachRow || e.trigger.Name < actionName)
+	})
+}
+
+// finish fires the AFTER triggers that are left.
 func (f *firing) finish() error {
-	err := f.endStatement()
-	for _, e := range f.queue {
+	if err := f.endStatement(0); err != nil {
+		return err
+	}
+	return f.fireWhile(func(afterEvent) bool { return true })
+}
+
+// fireWhile fires the first AFTER triggers of the queue.
+func (f *firing) fireWhile(isDue func(afterEvent) bool) (err error) {
+	for ; f.fired < len(f.queue) && err == nil; f.fired++ {
+		e := f.queue[f.fired]
 		if e.trigger == nil {
 			continue
+		} else if !isDue(e) {
+			break
 		}
 		c := table.Change{Table: e.table, Event: e.event, IsPartial: e.isPartial}
 		for _, side := range []struct {

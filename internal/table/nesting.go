@@ -38,6 +38,10 @@ type Triggers interface {
 	AfterRow(Change) error
 	// AfterStatement ends a foreign key's action, which BeforeStatement has begun.
 	AfterStatement(Change) error
+	// AreWaiting comes before a round of actions, and is told how many writes there are. It reports whether any AFTER trigger has yet to fire.
+	AreWaiting(writes int) (bool, error)
+	// BeforeAction fires the AFTER triggers that precede the actions for the write at a position.
+	BeforeAction(position int) error
 }
 
 // A Change is a write to a table, or to one row of it.
@@ -50,6 +54,7 @@ type Change struct {
 	IsPartial bool // see Statement.IsPartial
 
 	ActionStart int // how many writes came before the action: see Statement.HideWritesFrom
+	Position    int // for AFTER triggers: of the row's write, or of the first write after the statement
 
 	movesAtOnce bool // no other row is about to leave the new primary key, so a trigger may find the row there
 }
@@ -264,6 +269,7 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 	} else if err = s.completeReplacement(c, row); err == nil {
 		done, err = s.Update(c.Table, row, c.New, n)
 	}
+	c.Position = s.txn.buffer.Len() - 1
 	if c.movesAtOnce && err == nil {
 		err = s.placeMovedRows()
 	}

@@ -9,8 +9,9 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// Triggers can see the order of a foreign key's actions. So if an action fires any, the actions of its round run in
-// PostgreSQL's order: parent by parent as they were written, and for each parent key by key, each like a statement.
+// Triggers can see the order of a foreign key's actions. So if an action fires any, or AFTER triggers are waiting, the
+// actions of its round run in PostgreSQL's order: parent by parent as they were written, and for each parent key by key,
+// each like a statement. The AFTER triggers fire between them.
 //
 // One search for each key still finds and locks the children of all parents. No other transaction's child can join them
 // later, since its parent is gone. But an earlier action or a trigger can write a child, and a trigger can add one under
@@ -37,12 +38,14 @@ type actionRunner struct {
 	written   []*catalog.Table // from there on, up to the position listed
 	listed    int
 	acting    *foreignKey // whose action has begun last in this round
+	waited    bool        // AFTER triggers have waited before some round
 }
 
 // run runs the actions of one round.
-func (r *actionRunner) run(ctx context.Context, actions []action) (err error) {
+func (r *actionRunner) run(ctx context.Context, actions []action) error {
 	r.acting = nil
-	if slices.ContainsFunc(actions, r.firesTriggers) {
+	waiting, err := r.triggersWait(ctx, actions)
+	if err == nil && (waiting || slices.ContainsFunc(actions, r.firesTriggers)) {
 		err = r.actInTurns(ctx, actions)
 	}
 	for i := 0; i < len(actions) && err == nil; i++ {
@@ -51,6 +54,19 @@ func (r *actionRunner) run(ctx context.Context, actions []action) (err error) {
 		}
 	}
 	return err
+}
+
+// triggersWait reports whether AFTER triggers are to fire between some actions. The first such trigger could remove a
+// duplicate that the statement has written, so that is refused here.
+func (r *actionRunner) triggersWait(ctx context.Context, actions []action) (bool, error) {
+	if r.Triggers() == nil || !slices.ContainsFunc(actions, func(a action) bool { return len(a.removals) > 0 }) {
+		return false, nil
+	}
+	waiting, err := r.Triggers().AreWaiting(r.txn.buffer.Len())
+	if waiting && !r.waited && err == nil {
+		r.waited, err = true, r.checkUnique(ctx, r.unchecked)
+	}
+	return waiting, err
 }
 
 // checkBefore refuses the duplicates that earlier writes, other than an action's own, have made in its table. If the
@@ -196,6 +212,9 @@ func (t *turnTaker) charge(bytes int) error {
 
 // take runs one turn.
 func (t *turnTaker) take(ctx context.Context, next *turn) error {
+	if err := t.Triggers().BeforeAction(next.removals[0].position); err != nil {
+		return err
+	}
 	if err := next.search.noteNewChildren(); err != nil {
 		return err
 	}
@@ -282,7 +301,9 @@ func (t *turn) changeChildren(ctx context.Context) error {
 // tell passes the statements of a turn to the triggers.
 func (t *turnTaker) tell(next *turn, method func(Triggers, Change) error) (err error) {
 	for i := 0; i < len(next.removals) && t.Fires(next.fk.child.Table) && err == nil; i++ {
-		err = method(t.Triggers(), next.fk.changeFor(&next.removals[i]))
+		change := next.fk.changeFor(&next.removals[i])
+		change.Position = t.txn.buffer.Len()
+		err = method(t.Triggers(), change)
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) (err erro
 	if err != nil || !s.Fires(table) {
 		return err
 	}
-	return s.Triggers().AfterRow(Change{Table: table, Event: catalog.OnInsert, New: values})
+	return s.Triggers().AfterRow(Change{Table: table, Event: catalog.OnInsert, New: values, Position: s.txn.buffer.Len() - 1})
 }
 
 // insert buffers a row. It returns its encoding even if the buffer refuses that.

@@ -33,7 +33,6 @@ CREATE TRIGGER t BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION on_ins
 CREATE TABLE defaulted (k int, d int DEFAULT bump(1, 3))`
 
 // familySchema has families of one shape, so that a log without keys is the same in whichever order parents are written.
-// A statement's AFTER triggers have a log of their own: ours wait for all actions, where PostgreSQL's fire between them.
 const familySchema = `
 CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3);
 CREATE TABLE son (id int PRIMARY KEY, p int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, n int,
@@ -51,11 +50,7 @@ CREATE FUNCTION family() RETURNS text STABLE LANGUAGE sql AS $$SELECT concat_ws(
 CREATE FUNCTION judged(name text) RETURNS bool STABLE LANGUAGE plpgsql AS
 	$$BEGIN PERFORM note(concat('when:', name, '=', family())); RETURN true; END$$;
 CREATE FUNCTION on_action() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-	IF tg_when = 'AFTER' AND pg_trigger_depth() = 1 THEN
-		PERFORM set_config('my.after', concat(current_setting('my.after'), ' ', tg_name, ':', tg_op), false);
-		RETURN NULL;
-	END IF;
-	PERFORM note(concat(tg_name, ':', tg_op));
+	PERFORM note(concat(tg_name, ':', tg_op, '=', CASE tg_when WHEN 'AFTER' THEN family() END));
 	INSERT INTO fired VALUES (1);
 	IF tg_when = 'BEFORE' AND tg_table_name = 'daughter' AND tg_nargs > 0 THEN UPDATE son SET n = n + 1 WHERE p > 9; END IF;
 	RETURN coalesce(new, old); END$$`
@@ -130,8 +125,8 @@ func (g orderGenerator) action() orderCase {
 	prelude := "BEGIN"
 	for i := range 1 + g.IntN(4) {
 		table, timing := g.pick("parent", "son", "daughter", "daughter", "grandchild"), g.pick("BEFORE", "AFTER")
-		name := fmt.Sprint(table, "_", timing, i)
-		prelude += fmt.Sprintf("; CREATE TRIGGER %s %s DELETE OR UPDATE ON %s FOR EACH %s %s EXECUTE FUNCTION on_action(%s)",
+		name := fmt.Sprint([]string{"", "A_"}[i%2], table, "_", timing, i) // PostgreSQL's actions sort between these
+		prelude += fmt.Sprintf("; CREATE TRIGGER %q %s DELETE OR UPDATE ON %s FOR EACH %s %s EXECUTE FUNCTION on_action(%s)",
 			name, timing, table, g.pick("ROW", "ROW", "STATEMENT"), g.pick("", "WHEN (judged('"+name+"'))"), g.pick("", "'writes'"))
 	}
 	return orderCase{prelude, g.pick("DELETE FROM parent", "UPDATE parent SET id = id + 10") + g.pick("", " WHERE id < 3", " WHERE id = 2")}
@@ -139,7 +134,7 @@ func (g orderGenerator) action() orderCase {
 
 // outcome returns a case's rows or its error, the calls that it has logged, and what it has left in the tables.
 func (c orderCase) outcome(conn *testcluster.Conn) string {
-	conn.Do("SET my.log = ''; SET my.after = ''")
+	conn.Do("SET my.log = ''")
 	if c.prelude == "" {
 		defer conn.Do("DELETE FROM a; INSERT INTO a SELECT i, 0 FROM generate_series(1, 70) i")
 	} else {
@@ -156,7 +151,7 @@ func (c orderCase) outcome(conn *testcluster.Conn) string {
 	if err != nil {
 		return fmt.Sprint("error ", testcluster.Code(err))
 	}
-	return fmt.Sprint(rows, conn.Rows("SELECT current_setting('my.log'), current_setting('my.after'), count(*), sum(n), family() FROM a"))
+	return fmt.Sprint(rows, conn.Rows("SELECT current_setting('my.log'), count(*), sum(n), family() FROM a"))
 }
 
 func TestStatementsThatReachRoutinesWorkInPostgresOrder(t *testing.T) {

@@ -122,3 +122,56 @@ func TestAClientsEncodingIsConvertedAsInPostgres(t *testing.T) {
 		}
 	}
 }
+
+func TestAListenerIsDisconnectedAtANotificationThatItsEncodingLacks(t *testing.T) {
+	node := startNode(t)
+	config, err := pgconn.ParseConfig(node.DSN)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	config.RuntimeParams["client_encoding"] = "LATIN1"
+	config.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { got = append(got, n.Payload) }
+	listener, err := pgconn.ConnectConfig(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close(t.Context())
+	if _, err := listener.Exec(t.Context(), "LISTEN prices").ReadAll(); err != nil {
+		t.Fatal(err)
+	}
+	node.Connect().Do("NOTIFY prices, 'first'; NOTIFY prices, '5 €'; NOTIFY prices, 'third'")
+	for err == nil && len(got) < 2 {
+		err = listener.WaitForNotification(t.Context())
+	}
+	if testcluster.Code(err) != "22P05" || !listener.IsClosed() || !slices.Equal(got, []string{"first"}) {
+		t.Errorf("it got %q, and then %v", got, err)
+	}
+}
+
+func TestALoneWriteInAnotherEncodingIsRunAgain(t *testing.T) {
+	node := startNode(t)
+	rival, writer := node.Connect(), node.Connect()
+	rival.Do("CREATE TABLE t (id int PRIMARY KEY, n int, v text); INSERT INTO t VALUES (1, 0, 'Ж')")
+	writer.Do("SET client_encoding = LATIN1; SET default_transaction_isolation = serializable")
+	for _, statement := range []string{"UPDATE t SET n = n + 1 RETURNING n", "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n"} {
+		rival.Do("BEGIN; UPDATE t SET n = n + 1")
+		done := writer.Go(statement)
+		testcluster.Eventually(t, "the writer to wait", func() error {
+			if rival.Int("SELECT count(*) FROM pg_locks WHERE NOT granted") == 0 {
+				return errors.New("it does not")
+			}
+			return nil
+		})
+		rival.Do("COMMIT")
+		if err := <-done; err != nil {
+			t.Errorf("%s: %v", statement, err)
+		}
+	}
+	// What cannot be sent is still found before the commit.
+	writer.Fails("22P05", "UPDATE t SET n = 100 WHERE id = 1 RETURNING v")
+	binary := writer.PgConn().ExecParams(t.Context(), "UPDATE t SET n = 100 RETURNING 'a'::tsvector", nil, nil, nil, []int16{1}).Read()
+	if n := rival.Int("SELECT n FROM t"); n != 4 || testcluster.Code(binary.Err) != "0A000" {
+		t.Errorf("n is %d, and the binary result gave %v", n, binary.Err)
+	}
+}

@@ -62,6 +62,8 @@ type Binder struct {
 	Styles datum.Styles
 	// OnLiteral, unless it is nil, is told how each quoted literal has been read, and where in the statement it stands.
 	OnLiteral func(location int32, text string, value *expr.Expr)
+	// OnSpelling, unless it or OnLiteral is nil, is told what a stored text must have in place of a literal: see spelling.go.
+	OnSpelling func(location int32, text, spelling string)
 	// KeepsRowTypes says that a text with OnLiteral records the composite types that it names. A view does not, and so may name none.
 	KeepsRowTypes bool
 	// Functions adds those that need a session, by name. SQL's keywords, such

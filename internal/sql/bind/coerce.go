@@ -156,6 +156,9 @@ func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) 
 	literal, err := b.literal(t, text)
 	if err == nil && b.OnLiteral != nil {
 		b.OnLiteral(int32(e.Index), text, literal)
+		if b.needsSpelling(t, text) {
+			b.noteSpelling(e, spellingOf(literal))
+		}
 	}
 	return literal, At(err, int32(e.Index))
 }

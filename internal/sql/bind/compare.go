@@ -95,6 +95,27 @@ func (s clauseBinder) row(n *pg.Node) (tuple, error) {
 	return s.tuple(n)
 }
 
+// rowDistinctFromNull binds IS [NOT] DISTINCT FROM of a row and NULL, or returns nil. Unlike IS NULL, that asks about the
+// row itself, and not about its fields.
+func (s clauseBinder) rowDistinctFromNull(n *pg.A_Expr) (*expr.Expr, error) {
+	row, null := n.Lexpr, n.Rexpr
+	if row.GetAConst().GetIsnull() {
+		row, null = null, row
+	}
+	asksDistinct := n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT
+	if !null.GetAConst().GetIsnull() || !asksDistinct && n.Kind != pg.A_Expr_Kind_AEXPR_NOT_DISTINCT {
+		return nil, nil
+	}
+	if variable, ok := s.rowVariable(row.GetColumnRef()); ok {
+		return negateIf(asksDistinct, s.typedParam(variable.param)), nil
+	}
+	if len(row.GetRowExpr().GetArgs()) == 0 {
+		return nil, nil
+	}
+	_, err := s.tuple(row)
+	return expr.NewConst(datum.NewBool(asksDistinct), boolType), err
+}
+
 // compare binds the right side of a comparison or a Distinct.
 func (s clauseBinder) compare(op expr.Op, left tuple, rightNode *pg.Node) (*expr.Expr, error) {
 	bindRight := s.tuple
@@ -112,6 +133,11 @@ func (s clauseBinder) compare(op expr.Op, left tuple, rightNode *pg.Node) (*expr
 func (b *Binder) CompareRows(op expr.Op, left, right []*expr.Expr) (*expr.Expr, error) {
 	width := len(left)
 	if len(right) != width {
+		for _, side := range [][]*expr.Expr{left, right} {
+			if len(side) == 1 && (b.FieldsOf(side[0]) != nil || side[0].Type.Is(datum.Unknown)) { // PostgreSQL takes it for a whole row
+				return nil, pgerr.Unsupported("this comparison of a whole row").WithHint("Name its fields.")
+			}
+		}
 		return nil, pgerr.New(pgerr.SyntaxError, "unequal number of entries in row expressions")
 	}
 	fields, pairs := slices.Concat(left, right), make([]*expr.Expr, width)

@@ -15,6 +15,9 @@ func (s clauseBinder) operator(n *pg.A_Expr) (*expr.Expr, error) {
 	if e, err := s.compareWhole(n); e != nil || err != nil {
 		return e, err
 	}
+	if e, err := s.rowDistinctFromNull(n); e != nil || err != nil {
+		return e, err
+	}
 	symbol := BuiltinName(n.Name)
 	op, isComparison := expr.ComparisonNamed(symbol)
 	switch n.Kind {
@@ -38,6 +41,11 @@ func (s clauseBinder) operator(n *pg.A_Expr) (*expr.Expr, error) {
 		return s.compare(op, left, n.Rexpr)
 	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
 		e, err := s.compare(expr.Distinct, left, n.Rexpr)
+		for _, sides := range [][2]*pg.Node{{n.Lexpr, n.Rexpr}, {n.Rexpr, n.Lexpr}} {
+			if row, ok := s.rowVariable(sides[0].GetColumnRef()); ok && sides[1].GetRowExpr() != nil && err == nil {
+				e = expr.NewOr(s.typedParam(row.param), e) // a row of NULLs is not NULL
+			}
+		}
 		return negateIf(n.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT, e), err
 	case pg.A_Expr_Kind_AEXPR_IN:
 		e, err := s.in(left, n.Rexpr.GetList().Items)

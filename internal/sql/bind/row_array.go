@@ -84,6 +84,9 @@ func (b *Binder) toRowArray(e *expr.Expr, t datum.Type, place expr.Coercion) (*e
 	if err != nil {
 		return nil, err
 	}
+	if e.Op == expr.Const && e.Type.Is(datum.Unknown) && !e.Value.IsNull() { // it keeps its meaning, however the plan is run
+		texts = b.spellRows(texts, fields)
+	}
 	element, err := b.readRow(expr.NewColumn(0, textType), ColumnsOf(fields), expr.Explicit)
 	f := &expr.Func{Name: "rows", Args: []datum.Type{texts.Type}, Result: t, Volatility: expr.Stable}
 	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {

@@ -47,6 +47,9 @@ func (b *Binder) toRow(e *expr.Expr, table catalog.TableID, place expr.Coercion)
 		}
 		isSpelled = err == nil
 		if isSpelled {
+			if b.OnSpelling != nil {
+				b.noteSpelling(e, b.spellRow(e.Value.Text(), fields))
+			}
 			place = expr.Implicit // even a cast does not cut a field that is too long
 			defer func(own func(int32, string, *expr.Expr)) { b.OnLiteral = own }(b.OnLiteral)
 			b.OnLiteral = nil // the fields are no literals of the text

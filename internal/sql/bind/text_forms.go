@@ -40,3 +40,19 @@ func printsArgument(f *expr.Func, position int) bool {
 	return (declared == expr.AnyType || declared == expr.AnyElement || declared == expr.AnyArray) &&
 		(f.Result == textType || f.Result.Is(datum.JSON) || f.Result.Is(datum.JSONB))
 }
+
+// Restyled returns a stored expression as it would be bound under the session's styles.
+func (b *Binder) Restyled(e *expr.Expr) *expr.Expr {
+	if b.Styles == (datum.Styles{}) || len(e.Args) == 0 {
+		return e
+	}
+	restyled := *e
+	restyled.Args = make([]*expr.Expr, len(e.Args))
+	for i, arg := range e.Args {
+		restyled.Args[i] = b.Restyled(arg)
+		if e.Op == expr.Cast && e.Type.Elem().IsString() || e.Op == expr.Call && printsArgument(e.Func, i) {
+			restyled.Args[i] = b.styled(restyled.Args[i])
+		}
+	}
+	return &restyled
+}

@@ -93,10 +93,7 @@ func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (
 	binder, names := c.newBinder(), new(catalog.View)
 	binder.Functions, binder.KeepsRowTypes, binder.Meaning = c.System.Functions, true, new(bind.Meaning)
 	instants, literals := timeLiterals{}, nameLiterals{}
-	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
-		instants.note(location, text, value, binder.Zone)
-		literals.note(location, text, value)
-	}
+	binder.OnLiteral, binder.OnSpelling = literals.note, instants.note
 	spellOutCalls := c.noteCalls(binder, names)
 	if err := cmp.Or(check(binder, n), spellOutCalls(n)); err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -17,7 +16,6 @@ import (
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -74,13 +72,12 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
 	binder, instants, names := c.newTableBinder(), timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
-		instants.note(location, text, value, binder.Zone)
 		names.note(location, text, value)
 		if enum := value.Type.Enum; enum != nil { // it may stand where no column is read, as in the select list of an EXISTS
 			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
 		}
 	}
-	binder.Meaning = new(bind.Meaning)
+	binder.OnSpelling, binder.Meaning = instants.note, new(bind.Meaning)
 	spellOutCalls := c.noteCalls(binder, view.View)
 	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
 	if err := cmp.Or(err, spellOutCalls(query)); err != nil {
@@ -123,11 +120,8 @@ type writtenLiteral struct {
 	text     string
 }
 
-func (z timeLiterals) note(location int32, text string, value *expr.Expr, zone *time.Location) {
-	isDayFirst := datetime.IsDayFirst(zone) && datum.Date <= value.Type.Kind && value.Type.Kind <= datum.TimestampTZ
-	if isDayFirst || value.Type.Elem().Is(datum.TimestampTZ) || datum.IsRelative(value.Type, text) {
-		z[writtenLiteral{location, text}] = string(datum.AppendText(nil, value.Type, value.Value, time.UTC))
-	}
+func (z timeLiterals) note(location int32, text, spelling string) {
+	z[writtenLiteral{location, text}] = spelling
 }
 
 func (z timeLiterals) spellOut(query *pg.Node) {

@@ -45,6 +45,8 @@ type Execution struct {
 	Tally     *querystats.Tally                            // may be nil
 	Shards    int                                          // of the cluster
 	Feed      func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
+	// CheckRow, unless it is nil, is given each row of Drain, before anything has committed.
+	CheckRow func(row []datum.Datum) error
 	// MaySuspend says that the client may stop after any row, so that no row is locked before it is asked for.
 	MaySuspend bool
 
@@ -171,6 +173,11 @@ func (x *Execution) Drain(ctx context.Context) (count int64, err error) {
 		held := x.Env.Held()
 		if err := x.reserveArrayText(row); err != nil { // after the commit it would be too late to refuse
 			return 0, err
+		}
+		if x.CheckRow != nil {
+			if err := x.CheckRow(row); err != nil {
+				return 0, err
+			}
 		}
 		x.drainedText += x.Env.Held() - held
 		before := cap(kept)

@@ -70,8 +70,8 @@ func (x *Execution) write(t *catalog.Table, old *table.Row, set []logical.Assign
 // pushDown tries to run the whole statement at the row's shard, and otherwise on top of
 // the row's commits in flight. It sets done if either ran.
 func (m *modifier) pushDown() (_ []datum.Datum, err error) {
-	// EXPLAIN ANALYZE counts the scan's rows, and can still fail after a pushed-down update has committed.
-	if !m.node.ByKey || m.x.Statement.IsBatch() || m.x.shared != nil && m.x.shared.counts != nil || len(m.request.Ranges) != 1 {
+	// EXPLAIN ANALYZE counts the scan's rows, and like CheckRow it can still fail after a pushed-down update has committed.
+	if !m.node.ByKey || m.x.CheckRow != nil || m.x.Statement.IsBatch() || m.x.shared != nil && m.x.shared.counts != nil || len(m.request.Ranges) != 1 {
 		return nil, nil
 	}
 	env := &m.x.Env

@@ -43,7 +43,9 @@ func (r *run) start(parent *Execution, node plan.Node, want demand) (err error) 
 
 func (r *run) next() ([]datum.Datum, error) {
 	r.x.Env.Context, r.x.Env.Zone = r.x.parent.Env.Context, r.x.parent.Env.Zone
-	return r.x.root.next()
+	row, err := r.x.root.next()
+	r.x.parent.Env.Zone = r.x.Env.Zone // which set_config may have changed
+	return row, err
 }
 
 func (r *run) close() { r.x.Close() }

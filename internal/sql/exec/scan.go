@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/logical"
@@ -29,6 +30,8 @@ type scanner struct {
 	spent float64
 	tally *tally
 
+	zone *time.Location // under which its filter was folded
+
 	sequential bool // as EXPLAIN has it
 	onlyLocks  bool // see table.Locking
 }
@@ -52,6 +55,7 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 		x.own(s)
 	}
 	s.countScan(node)
+	s.zone = x.Env.Zone
 	if node.Expected > 0 {
 		s.node = node
 	}
@@ -244,11 +248,25 @@ func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking,
 }
 
 func (s *scanner) nextRow() (*table.Row, error) {
+	if s.zone != s.x.Env.Zone {
+		if err := s.followZone(); err != nil {
+			return nil, err
+		}
+	}
 	row, err := s.readRow()
 	if lock := s.request.Lock; lock != nil && lock.ReadsAll && row != nil && err == nil {
 		err = s.x.checkWhole(s.request.Table, row.Ref)
 	}
 	return row, err
+}
+
+// followZone fails if the session's zone has changed, and the filter depends on it. The shards have judged rows ahead under the old zone.
+func (s *scanner) followZone() error {
+	if s.zone.String() != s.x.Env.Zone.String() && s.request.Filter.HasFixedZone() {
+		return pgerr.Unsupported("a change of TimeZone or DateStyle during a scan whose condition depends on it")
+	}
+	s.zone = s.x.Env.Zone
+	return nil
 }
 
 func (s *scanner) readRow() (*table.Row, error) {
@@ -264,6 +282,9 @@ func (s *scanner) readRow() (*table.Row, error) {
 
 // skip is table.Rows.Skip.
 func (s *scanner) skip(rows int64) (int64, error) {
+	if err := s.followZone(); err != nil {
+		return 0, err
+	}
 	defer s.countRows(s.x.Statement.Work())
 	if s.node != nil {
 		defer s.charge(s.x.work())

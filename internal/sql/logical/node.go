@@ -337,6 +337,7 @@ type Description struct {
 	Locks          bool  // it has a FOR UPDATE
 	HasEffects     bool  // it is volatile for another reason than that
 	MaySet         bool  // outside its subqueries, it calls something that could change a setting
+	Sets           bool  // that is set_config or a routine, and not just a call such as nextval
 	NeedsTime      bool  // it calls one of timeFunctions
 	ShowsSnapshot  bool  // it calls one of snapshotFunctions
 	// Arbitrary says that its rows can depend on the order in which tables are read, as they do when
@@ -375,6 +376,9 @@ func (d *Description) add(node Node) {
 		d.HasEffects = d.HasEffects || e.Volatility() == expr.Volatile
 		d.MaySet = d.MaySet || d.HasEffects && e.Contains(func(part *expr.Expr) bool {
 			return part.Op == expr.Call && part.Func.Volatility == expr.Volatile && !part.Func.ReadsSetting()
+		})
+		d.Sets = d.Sets || d.MaySet && e.Contains(func(part *expr.Expr) bool {
+			return part.Op == expr.Call && (part.Func.Name == "set_config" || part.Func.Routine != 0 && part.Func.Volatility == expr.Volatile)
 		})
 		d.NeedsTime = d.NeedsTime || e.Contains(func(part *expr.Expr) bool {
 			return part.Op == expr.Call && slices.Contains(timeFunctions, part.Func.Name)

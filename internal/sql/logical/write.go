@@ -206,7 +206,7 @@ func (b *Builder) columnValue(column *catalog.Column, n *pg.Node, scope bind.Sco
 
 func (b *Builder) defaultOf(column *catalog.Column) (*expr.Expr, error) {
 	if column.Default != nil {
-		return column.Default.Revised(b.binder.Revision), nil
+		return b.binder.Restyled(column.Default.Revised(b.binder.Revision)), nil
 	}
 	if column.Sequence == nil {
 		return expr.NewConst(datum.Null, column.Type), nil

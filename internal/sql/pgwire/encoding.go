@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql"
 	"ledgerline/internal/value/charset"
 	"ledgerline/internal/value/datum"
 )
@@ -42,12 +43,10 @@ func recode(t datum.Type, isBinary bool, data []byte, convert func([]byte) ([]by
 	switch {
 	case !isBinary, hasText && !t.Array: // jsonb begins with its version, which is an ASCII byte
 		return convert(data)
-	case t.IsRowArray(), element.Is(datum.TSVector), element.Is(datum.TSQuery):
-		return nil, pgerr.Unsupported("the binary format of %s with a client_encoding other than UTF8", t)
-	case hasText:
+	case hasText && !t.IsRowArray():
 		return recodeArray(data, convert)
 	}
-	return data, nil
+	return data, sql.CheckBinaryRecodes(t)
 }
 
 func recodeArray(data []byte, convert func([]byte) ([]byte, error)) ([]byte, error) {

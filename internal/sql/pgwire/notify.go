@@ -25,13 +25,28 @@ func (c *conn) resumeNotifications() {
 	}
 }
 
-// sendNotifications puts a warning in place of one that the encoding cannot hold.
+// sendNotifications ends the connection at one that the encoding cannot hold, so that the client knows that it has missed some.
 func (c *conn) sendNotifications(items []*notify.Notification, encoding *charset.Charset) {
+	if c.control.fatalError() != nil {
+		return
+	}
+	for i := 0; encoding != nil && i < len(items); i++ {
+		if _, err := encoding.Encode([]byte(items[i].Name + items[i].Payload)); err != nil {
+			c.writeNotifications(items[:i], encoding)
+			c.Terminate(pgerr.From(err))
+			return
+		}
+	}
+	c.writeNotifications(items, encoding)
+}
+
+func (c *conn) writeNotifications(items []*notify.Notification, encoding *charset.Charset) {
 	c.control.writing.Lock()
 	defer c.control.writing.Unlock()
 	var out []byte
 	for i, n := range items {
-		out, _ = notification(n, encoding).Encode(out)
+		message := pgproto3.NotificationResponse{PID: uint32(n.PID), Channel: encoding.Approximate(n.Name), Payload: encoding.Approximate(n.Payload)}
+		out, _ = message.Encode(out)
 		if len(out) < flushBytes && i < len(items)-1 {
 			continue
 		}
@@ -41,15 +56,4 @@ func (c *conn) sendNotifications(items []*notify.Notification, encoding *charset
 		}
 		out = out[:0]
 	}
-}
-
-func notification(n *notify.Notification, encoding *charset.Charset) pgproto3.BackendMessage {
-	if encoding != nil {
-		if _, err := encoding.Encode([]byte(n.Name + n.Payload)); err != nil {
-			failure := pgerr.From(err)
-			return &pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: string(failure.Code),
-				Message: "a notification cannot be delivered: " + failure.Message}
-		}
-	}
-	return &pgproto3.NotificationResponse{PID: uint32(n.PID), Channel: encoding.Approximate(n.Name), Payload: encoding.Approximate(n.Payload)}
 }

@@ -117,17 +117,19 @@ func (p *planner) choose(paths []path, d requirement) path {
 	return best
 }
 
+// valueOfParameter returns nil unless e is a parameter whose value is known.
+func (p *planner) valueOfParameter(e *expr.Expr) *expr.Expr {
+	if e.Op != expr.Param || e.Index >= len(p.Values) {
+		return nil
+	}
+	return expr.NewConst(p.Values[e.Index], e.Type)
+}
+
 // withValues puts the values of the parameters into a requirement, if they are known.
 func (p *planner) withValues(d requirement) requirement {
-	substitute := func(e *expr.Expr) *expr.Expr {
-		if e.Op != expr.Param || e.Index >= len(p.Values) {
-			return nil
-		}
-		return expr.NewConst(p.Values[e.Index], e.Type)
-	}
-	d.where, d.order = p.simplify(expr.NewAnd(d.where...).Rewrite(substitute)).Conjuncts(), slices.Clone(d.order)
+	d.where, d.order = p.simplify(expr.NewAnd(d.where...).Rewrite(p.valueOfParameter)).Conjuncts(), slices.Clone(d.order)
 	for i, key := range d.order {
-		d.order[i].Expr = p.simplify(key.Expr.Rewrite(substitute))
+		d.order[i].Expr = p.simplify(key.Expr.Rewrite(p.valueOfParameter))
 	}
 	return d
 }

@@ -158,6 +158,7 @@ type planner struct {
 	root          logical.Node
 	tested        map[int]bool // see isTested
 	hasWith       bool
+	setsSettings  bool // see logical.Description.Sets
 	keepsSettings bool // the statement calls nothing that could change one
 
 	outer    map[int]int // the parameter of each column that comes from outside the node being planned
@@ -318,7 +319,9 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	described := logical.Describe(result.Node)
 	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, p.plan.NeedsTime || described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
 	p.keepsSettings, p.plan.MayShowSnapshot = !described.MaySet, described.ShowsSnapshot
+	p.setsSettings = described.Sets
 	for _, sub := range builder.Subqueries {
+		p.setsSettings = p.setsSettings || sub.Changes && logical.Describe(sub.Node).Sets
 		p.plan.MayShowSnapshot = p.plan.MayShowSnapshot || sub.NeedsTime
 		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime

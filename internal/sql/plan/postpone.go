@@ -8,7 +8,8 @@ import (
 )
 
 // PostgreSQL merges a view or a subquery that only filters and computes into the query that reads it. Its columns are then
-// computed where they are used, and do not fail on a row that a join drops or a CASE passes over. We do so with those that may fail.
+// computed where they are used, and do not fail on a row that a join drops or a CASE passes over. We do so with those that may fail,
+// and with those that read a setting which the statement may change.
 
 // A postponer takes such columns out of a FROM clause. The subqueries pass on what they are computed from instead.
 type postponer struct {
@@ -132,7 +133,7 @@ func (x *postponer) selectList(node *logical.Project, s setting) *logical.Projec
 		return node
 	}
 	merged, rest, passed := x.mergeIntoProject(node), &logical.Project{}, substitution{}
-	if !slices.ContainsFunc(merged.Exprs, (*expr.Expr).MayFail) {
+	if !slices.ContainsFunc(merged.Exprs, (*expr.Expr).MayFail) && !slices.ContainsFunc(merged.Exprs, x.followsSetting) {
 		return node
 	}
 	own, lateral, movesAny := logical.Describe(merged.Input).Defines, []int(nil), false
@@ -141,12 +142,15 @@ func (x *postponer) selectList(node *logical.Project, s setting) *logical.Projec
 	}
 	for i, e := range merged.Exprs {
 		id := merged.IDs[i]
-		moves := e.MayFail() && readsAny(e, own) && !slices.Contains(lateral, id) && (!s.nullable || passesNulls(e, own))
-		if !moves || !runsOnShards(e) && !x.movesCostly(id, e) {
+		canMove := !slices.Contains(lateral, id) && (!s.nullable || passesNulls(e, own))
+		follows := canMove && x.followsSetting(e) && !slices.ContainsFunc(merged.Exprs, x.isUnsteady)
+		if !follows && (!canMove || !e.MayFail() || !readsAny(e, own) || !runsOnShards(e) && !x.movesCostly(id, e)) {
 			rest.IDs, rest.Exprs = append(rest.IDs, id), append(rest.Exprs, e)
 			continue
 		}
-		e = x.leavingSubqueries(e, own, rest)
+		if !follows {
+			e = x.leavingSubqueries(e, own, rest)
+		}
 		for _, source := range e.Columns() {
 			if own[source] && passed[source] == nil {
 				column := x.binder.Columns[source]
@@ -165,6 +169,19 @@ func (x *postponer) selectList(node *logical.Project, s setting) *logical.Projec
 	rest.Input = merged.Input
 	return rest
 }
+
+// followsSetting reports whether a column reads a setting that the statement may change before it uses the column.
+func (x *postponer) followsSetting(e *expr.Expr) bool {
+	return x.setsSettings && e.Contains(func(part *expr.Expr) bool {
+		if part.Op == expr.Subquery {
+			return x.subqueries[part.Index].HasEffects && !logical.IsUnsteady(x.subqueries[part.Index].Node, x.subqueries)
+		}
+		return part.Op == expr.Call && part.Func.ReadsSetting()
+	})
+}
+
+// isUnsteady recognizes a column for which PostgreSQL does not merge its subquery.
+func (x *postponer) isUnsteady(e *expr.Expr) bool { return logical.IsUnsteadyExpr(e, x.subqueries) }
 
 // movesCostly judges a column that only the gateway can compute. No condition can sink through that, so it stays beneath any that tests it.
 func (x *postponer) movesCostly(id int, e *expr.Expr) bool {

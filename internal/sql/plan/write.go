@@ -238,8 +238,18 @@ func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.In
 	for _, key := range c.Keys {
 		keys = append(keys, p.simplify(key).Revised(wire.Newest))
 	}
+	given := p.simplify(c.Predicate.Rewrite(p.valueOfParameter)).Revised(wire.Newest)
 	enforced = slices.DeleteFunc(enforced, func(index *catalog.Index) bool {
-		return !p.hasKeys(index, keys) || !implies(p.simplify(c.Predicate).Revised(wire.Newest).Conjuncts(), p.simplify(index.Predicate).Revised(wire.Newest))
+		switch {
+		case !p.hasKeys(index, keys):
+			return true
+		case implies(given.Conjuncts(), p.simplify(index.Predicate).Revised(wire.Newest)):
+			return false
+		case given.Contains(func(e *expr.Expr) bool { return e.Op == expr.Param }):
+			p.plan.Sensitive = true // so this plan never runs: each execution makes its own, with the arguments
+			return p.Values != nil
+		}
+		return true
 	})
 	if len(enforced) == 0 {
 		return nil, pgerr.New(pgerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")

@@ -328,15 +328,28 @@ func (f *frame) emitRow(columns []expr.Field, row []datum.Datum) error {
 }
 
 // fits reports whether the rows of a query can be returned.
-func (f *frame) fits(columns []expr.Field) bool {
+func (f *frame) fits(columns []expr.Field, converts func(from, to datum.Type) bool) bool {
 	wanted := f.Result.Fields
 	if !f.Result.IsRow {
 		wanted = []expr.Field{{Type: f.Result.Scalar}}
 	}
 	return slices.EqualFunc(columns, wanted, func(given, wanted expr.Field) bool {
 		// A query gives a literal, NULL too, the type text.
-		return given.Type.Is(datum.Text) || given.Type.Same(wanted.Type) || expr.CoercionOf(given.Type, wanted.Type) <= expr.Assignment
+		return given.Type.Is(datum.Text) || given.Type.Same(wanted.Type) || converts(given.Type, wanted.Type)
 	})
+}
+
+func isAssignable(from, to datum.Type) bool { return expr.CoercionOf(from, to) <= expr.Assignment }
+
+// keepsValue is for RETURN QUERY, where PostgreSQL converts nothing. It allows what cannot give another value.
+func keepsValue(from, to datum.Type) bool {
+	switch {
+	case from.Array != to.Array || !isAssignable(from, to):
+		return false
+	case from.Elem().IsInteger():
+		return to.Elem().IsInteger() || to.Elem().IsString() || to.Kind == datum.Numeric
+	}
+	return from.Kind == to.Kind || to.Elem().IsString()
 }
 
 // addToSet runs RETURN NEXT and RETURN QUERY.
@@ -353,12 +366,12 @@ func (f *frame) addToSet(s *statement) error {
 		return f.emitValue(s.Expr)
 	}
 	outcome, err := f.runSQL(s, func(columns []expr.Field, row []datum.Datum) (bool, error) {
-		if !f.fits(columns) {
+		if !f.fits(columns, keepsValue) {
 			return false, nil
 		}
 		return true, f.emitRow(columns, row)
 	})
-	if err == nil && !f.fits(outcome.Columns) {
+	if err == nil && !f.fits(outcome.Columns, keepsValue) {
 		err = errWrongStructure
 	}
 	return f.count(outcome.Rows, err)
@@ -367,7 +380,7 @@ func (f *frame) addToSet(s *statement) error {
 // result runs the last statement of a function in SQL.
 func (f *frame) result(q *Query) error {
 	fits := func(columns []expr.Field) bool {
-		return f.fits(columns) || f.Result.IsRow && len(columns) == 1 && columns[0].Type.Is(datum.Text)
+		return f.fits(columns, isAssignable) || f.Result.IsRow && len(columns) == 1 && columns[0].Type.Is(datum.Text)
 	}
 	outcome, err := f.query(q, func(columns []expr.Field, row []datum.Datum) (bool, error) {
 		if !fits(columns) {

@@ -80,6 +80,7 @@ func currentSetting(env *expr.Env, args expr.Args) (datum.Datum, error) {
 
 // setConfig takes a NULL value for RESET.
 func setConfig(env *expr.Env, args expr.Args) (_ datum.Datum, err error) {
+	zone := sessionOf(env).Location()
 	switch name, local := args.At(0).Clone().Text(), args.At(2).Bool(); {
 	case args.At(0).IsNull():
 		err = pgerr.New(pgerr.NullValueNotAllowed, "SET requires parameter name")
@@ -90,6 +91,9 @@ func setConfig(env *expr.Env, args expr.Args) (_ datum.Datum, err error) {
 	}
 	if err != nil {
 		return datum.Null, err
+	}
+	if changed := sessionOf(env).Location(); changed != zone { // TimeZone and DateStyle hold for the rest of the statement
+		env.Zone = changed
 	}
 	value, err := sessionOf(env).Setting(args.At(0).Text())
 	return text(value), err

@@ -70,6 +70,7 @@ type Session interface {
 	CheckWritable(command string) error
 	AdvisoryLocks() *advisory.Session
 	LockTimeout() time.Duration
+	Location() *time.Location
 	NewIndexGrace() time.Duration
 	Notify(ctx context.Context, channel, payload string) error
 	Channels() []string

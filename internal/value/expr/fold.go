@@ -256,6 +256,14 @@ func (e Expr) withZone(zone *time.Location) *Expr {
 	return &e
 }
 
+// HasFixedZone reports whether Fold has fixed the zone of an operator in e that takes or gives a date or a time.
+func (e *Expr) HasFixedZone() bool {
+	isTime := func(e *Expr) bool { return datum.Date <= e.Type.Kind && e.Type.Kind <= datum.TimestampTZ }
+	return e.Contains(func(part *Expr) bool {
+		return part.zone != nil && (isTime(part) || slices.ContainsFunc(part.Args, isTime))
+	})
+}
+
 // zoneName returns the name of the zone that Fold fixed, if it did.
 func (e *Expr) zoneName() string {
 	if e.zone == nil {

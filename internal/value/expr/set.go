@@ -97,6 +97,9 @@ func (b *arrayBuilder) addPart(env *Env, part string, t datum.Type) (err error) 
 		value = datum.NewText(part)
 		if !t.Is(datum.JSON) && !t.Is(datum.JSONB) {
 			value, err = textOf(t, part)
+		} else if t.Is(datum.JSON) && jsontext.KindOf(part) == jsontext.String { // PostgreSQL reads it, and quotes it again
+			value, err = textOf(t, part)
+			value = datum.TakeBytes(jsontext.AppendQuoted(nil, value.Text()))
 		}
 		if err == nil {
 			value, err = new(Expr).cast(env, value, datum.Text.Type(), t)
