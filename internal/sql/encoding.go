@@ -32,6 +32,9 @@ func (s *Session) encodingCheck(p *Portal) func(row []datum.Datum) error {
 				err = cmp.Or(CheckBinaryRecodes(columns[i].Type), err)
 			}
 		}
+		if err != nil && p.choice.Copy != nil { // as in PostgreSQL, the client gets that error within the COPY
+			_, _ = s.client.CopyOut(p.choice.Copy)
+		}
 		return err
 	}
 }

@@ -107,3 +107,17 @@ func TestAdviceStatisticsAndLocksTellNamesakesApart(t *testing.T) {
 		gives(t, p.conn, "SELECT relid::regclass FROM pg_stat_all_tables WHERE relname = 'sales' AND schemaname = current_schema", "sales")
 	}
 }
+
+func TestOneTablesStatisticsSampleOnlyThatTable(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn, sampled := node.Connect(), node.Point("system.sample-table")
+	conn.Do("CREATE TABLE asked (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)")
+	for condition, want := range map[string]int{"relname = 'asked'": 1, "relid = 'asked'::regclass": 1, "true": 2} {
+		before := sampled.Hits()
+		rows := conn.Rows("SELECT n_live_tup FROM pg_stat_user_tables WHERE " + condition)
+		if got := sampled.Hits() - before; got != want || len(rows) != want {
+			t.Errorf("for %s, %d tables were sampled for %d rows", condition, got, len(rows))
+		}
+	}
+}

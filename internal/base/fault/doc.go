@@ -176,6 +176,7 @@
 // # Points at which a test can stop a node
 //
 //   - pgwire.login: A client of a node with certificates has named its user, who is about to be looked up.
+//   - system.sample-table: A view of statistics is about to sample a table.
 //   - sql.start: A statement has been parsed and bound, and has yet to take its schema.
 //   - table.statement: A statement has its schema and timestamp.
 //   - sql.copy-out: It is a COPY, and about to send rows.

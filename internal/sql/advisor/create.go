@@ -276,7 +276,9 @@ func (a *advisor) creation(c *candidate, earlier []Advice) Advice {
 	}
 	named := t.Clone()
 	for _, advice := range earlier {
-		named.Indexes = append(named.Indexes, advice.Index)
+		if advice.Table.Namespace == t.Namespace {
+			named.Indexes = append(named.Indexes, advice.Index)
+		}
 	}
 	named.Indexes = append(named.Indexes, &catalog.Index{Keys: c.index.Keys, Local: c.index.Local})
 	a.Planner.Schema.NameIndexes(named)

@@ -49,6 +49,8 @@ type Execution struct {
 	CheckRow func(row []datum.Datum) error
 	// MaySuspend says that the client may stop after any row, so that no row is locked before it is asked for.
 	MaySuspend bool
+	// IsCursor says that other statements may run, and change the zone, between any two rows.
+	IsCursor bool
 
 	root        operator
 	returns     bool          // the write has a RETURNING clause

@@ -79,6 +79,12 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 	if s.request.Filter, err = early.Fold(&x.Env); err != nil {
 		return s, s.putOff(node, err, true)
 	}
+	if x.top().IsCursor && node.Search == nil && s.request.Filter.HasFixedZone() { // each FETCH has its own zone
+		s.filterLate(node)
+		s.request.Filter = expr.NewAnd(slices.DeleteFunc(slices.Clone(s.request.Filter.Conjuncts()), func(e *expr.Expr) bool {
+			return e.HasFixedZone() || e.MayFail()
+		})...)
+	}
 	if filter := s.request.Filter; filter != nil && filter.Op == expr.Const {
 		s.request.Filter = nil
 		if !filter.Value.Bool() {

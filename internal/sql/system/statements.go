@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
@@ -137,6 +138,7 @@ func (c Cluster) TableStatistics(env *expr.Env, tables []*catalog.Table) ([]pgca
 		samples.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, shardReportTimeout)
 			defer cancel()
+			fault.Reach("system.sample-table")
 			_, rows, err := sample.Draw(ctx, c.Txns, t, sampleRows, sample.ShardsAtOnce)
 			if err == nil {
 				all[i].Rows = integer(int64(rows))
