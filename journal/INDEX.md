@@ -707,6 +707,9 @@ This page is generated. [README.md](README.md) says how.
 | [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | superseded by [4400](4400-dates-follow-postgresqls-rules.md) |
 | [3663](3663-two-more-corners-of-trigrams.md) | Two more corners of trigrams | current |
 | [3672](3672-three-needless-or-misleading-errors.md) | Three needless or misleading errors | superseded in part by [4350](4350-ddl-compares-what-a-text-means.md) and [4351](4351-a-row-has-the-type-of-its-fields-table.md). The backup's message is still open |
+| [6706](6706-a-rows-literal-exchanged-day-and-month.md) | A row's literal exchanged day and month | current |
+| [6708](6708-listed-differences-gave-other-values.md) | Differences that the manual listed gave other values | current |
+| [6711](6711-an-upsert-ignored-its-argument.md) | An upsert's argument could not name a partial index | current |
 
 ## Views, sequences and catalogs
 
@@ -722,6 +725,7 @@ This page is generated. [README.md](README.md) says how.
 | [2220](2220-schemas-and-databases-are-records.md) | Schemas and databases are records of the catalog | current |
 | [4251](4251-sequences-have-privileges.md) | Sequences have privileges, and are found only on the path | current |
 | [4350](4350-ddl-compares-what-a-text-means.md) | DDL compares what a stored text means before and after | current |
+| [6700](6700-a-name-carries-its-database.md) | Whatever names an object or a statement carries its database | current |
 
 ### Bugs that independent checks found
 
@@ -759,6 +763,10 @@ This page is generated. [README.md](README.md) says how.
 | [3509](3509-what-a-check-of-the-last-mends-found.md) | What a check of 3551, 3660, 3670 and 3671 found | current. Open |
 | [3600](3600-a-new-column-broke-a-subquerys-row.md) | A new column broke a view that passes a subquery's row | superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md) |
 | [3671](3671-a-dropped-column-shifted-a-views-row.md) | A dropped column shifted a view's row | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
+| [6701](6701-pasted-advice-dropped-a-namesake.md) | Pasted advice dropped another database's index | current |
+| [6702](6702-statistics-mixed-databases.md) | Statistics and locks named the wrong database | current |
+| [6703](6703-a-new-index-counted-as-unused.md) | An index that came with its table had no grace | current |
+| [6704](6704-one-tables-statistics-sampled-all.md) | One table's statistics sampled every table | current |
 
 ## Functions and triggers
 
@@ -774,6 +782,7 @@ This page is generated. [README.md](README.md) says how.
 | [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
 | [4741](4741-a-function-that-only-computes.md) | A volatile function that only computes keeps a write's batches | current |
+| [6707](6707-after-triggers-fire-among-the-actions.md) | AFTER triggers fire among the foreign keys' actions | current |
 
 ### Bugs that independent checks found
 
@@ -833,6 +842,7 @@ This page is generated. [README.md](README.md) says how.
 | [4540](4540-a-check-of-order-rows-and-dates.md) | An independent check of the order of work, row types and dates | current |
 | [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
 | [6000](6000-a-newer-postgresql-refuses-more.md) | A newer PostgreSQL refuses more changes, and a test took that for an answer | current |
+| [6705](6705-a-row-could-not-be-told-from-null.md) | `OLD IS DISTINCT FROM NULL` was a syntax error | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -880,6 +890,8 @@ This page is generated. [README.md](README.md) says how.
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
 | [6010](6010-a-failed-discard-all-leaked-a-session.md) | A failed `DISCARD ALL` gave a session to the next client | current |
 | [6016](6016-a-bound-write-followed-a-later-search-path.md) | A bound write followed a later `search_path` | current |
+| [6709](6709-a-listener-missed-a-notification.md) | A listener in another encoding missed a notification | current |
+| [6710](6710-a-write-in-another-encoding-was-not-retried.md) | A lone write in another encoding was not run again | current |
 
 ## The change feed
 
