@@ -90,7 +90,8 @@ func TestWhatJobsKeepInADefinitionIsHarmless(t *testing.T) {
 		"a failed job's column": func(t *Table) { t.Columns = append(t.Columns, Column{Type: bigint}); t.DropColumn(1) },
 	} {
 		after := before.Clone()
-		if change(after); !before.ActsLike(after) || before.Digest() != after.Digest() {
+		change(after)
+		if !before.ActsLike(after) || before.Digest() != after.Digest() {
 			t.Errorf("%s is taken for harmful", name)
 		}
 	}
