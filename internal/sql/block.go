@@ -65,6 +65,8 @@ type txnBlock struct {
 	lastCommit base.Timestamp
 	scriptTime time.Time // when the running query came, if it has several statements
 	period     uint64    // rises whenever the statements that were parsed so far get their types for good: see infer.go
+
+	mayHaveCommitted bool // by the running statement: see afterPanic
 }
 
 // blockState is the part of a txnBlock that is cleared when the block ends.
@@ -251,6 +253,7 @@ func (b *txnBlock) commitTxn(ctx context.Context) error {
 	if b.failed {
 		invariant.Violated("a failed transaction block commits")
 	}
+	defer func() { b.mayHaveCommitted = b.mayHaveCommitted || t.MayHaveCommitted() }()
 	if t.HasDDL() {
 		return b.commitDDLAtHome(ctx)
 	}
@@ -375,6 +378,17 @@ func (b *txnBlock) fail(err error) error {
 		b.advisory.RollbackTo(b.savepoints[len(b.savepoints)-1].advisory)
 	}
 	return err
+}
+
+// afterPanic returns the error for a contained panic. Past the commit point the block has ended, and a client that took
+// it for failed would run it again.
+func (b *txnBlock) afterPanic(cause *pgerr.Error) error {
+	b.dropSavepoints() // the block's writes cannot be trusted
+	if !b.mayHaveCommitted && !b.txn.MayHaveCommitted() {
+		return cause
+	}
+	_ = b.rollback(nil) // which has no error of its own
+	return pgerr.New(pgerr.CompletionUnknown, "the transaction may have committed: %s", cause.Message).WithHint("%s", cause.Hint)
 }
 
 // dropSavepoints leaves the client no way to recover from the block's next failure.

@@ -131,6 +131,7 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 			return Tag{}, l.annotate(err, total)
 		}
 		total, l.committed = total+count, l.portal.target.plan.Plan
+		fault.Reach("sql.copied-batch")
 	}
 	return tagOf(l.portal.target.plan.Plan, total), nil
 }
@@ -138,7 +139,7 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 // writeBatch writes the next batch, and returns its number of rows.
 func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	s, p := l.session, l.portal
-	l.saved, l.read = nil, 0
+	l.saved, l.read, s.block.mayHaveCommitted = nil, 0, false
 	defer func() { p.run.Feed = nil }() // otherwise an idle session would keep the saved rows in memory
 	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
@@ -147,19 +148,38 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 			err = s.openPortal(ctx, p, l.autocommit && p.last)
 		}
 		if err == nil && l.mayHaveBeenConverted() {
-			return 0, errCopyOvertaken
+			return 0, l.failToBegin(ctx, errCopyOvertaken)
 		}
-		if err == nil {
+		began := err == nil
+		if began {
 			l.replay, p.run.Feed = slices.Clone(l.saved), func(row []datum.Datum) (bool, error) { return l.nextRow(ctx, row) }
 			count, err = s.writeOpened(ctx, p, l.autocommit && p.last)
 		}
-		if err == nil || !l.autocommit || !retryable(err, attempt) || !s.canReturnTo(&before) {
+		switch {
+		case err != nil && err != table.ErrSwept && l.autocommit && retryable(err, attempt) && s.canReturnTo(&before):
+		case began:
 			return count, err
+		default:
+			return 0, l.failToBegin(ctx, err)
 		}
 		s.block.rollbackWrites()
 		s.returnTo(&before)
 		backOff(ctx, attempt)
 	}
+}
+
+// failToBegin returns the outcome of a batch that cannot begin. That is nil if the batch before it has ended with the
+// client's last row, since the COPY has then succeeded.
+func (l *copyLoader) failToBegin(ctx context.Context, cause error) error {
+	if l.committed == nil || l.read > 0 || ctx.Err() != nil {
+		return cause
+	}
+	l.onLine, l.ended = false, l.ended || l.reader.Next(make([]datum.Datum, len(l.format.Columns))) == io.EOF
+	if !l.ended {
+		return cause
+	}
+	l.session.block.rollbackWrites()
+	return nil
 }
 
 // nameColumns gives a COPY that has no list of columns that of the rows which the client is sending, and reports whether it can go on so.
@@ -272,7 +292,7 @@ func (l *copyLoader) save(row []datum.Datum) {
 
 // annotate adds the line number to an error about one row, and says how many rows were committed.
 func (l *copyLoader) annotate(err error, committed int64) error {
-	if (err == errRetyped || err == errCopyOvertaken) && committed > 0 { // it must not simply be run again
+	if (err == errRetyped || err == errCopyOvertaken || err == table.ErrSwept) && committed > 0 { // it must not simply be run again
 		err = pgerr.ErrResultChanged
 	}
 	annotated := *pgerr.From(err)

@@ -478,6 +478,7 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	fault.Reach("sql.committing-ddl")
 	c := schemaChange{jobs: b.jobs()}
 	if _, commits := t.Payload(); !commits {
+		b.mayHaveCommitted = true // the job needs nothing more of the session
 		_, err := c.runJob(ctx, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
 			id, _, err := jobs.Commit(ctx, text, t, schema)
 			return id, err

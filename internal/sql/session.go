@@ -180,9 +180,9 @@ func (s *Session) Fail(err error) error {
 // in one statement is no reason to stop a node that holds other clients' data.
 func (s *Session) finishCall(err *error) {
 	if failure := recover(); failure != nil {
-		*err = contain.Error(failure)
-		s.block.dropSavepoints() // the block's writes cannot be trusted
+		*err = s.block.afterPanic(contain.Error(failure))
 	}
+	s.block.mayHaveCommitted = false
 	if *err != nil {
 		shown := pgerr.From(s.Fail(*err))
 		if s.restrictedBy != nil {

@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/tablelock"
+	"ledgerline/internal/table"
 )
 
 // statementLocks are the table locks that a plan runs under. PostgreSQL takes those for a foreign key only when a
@@ -24,6 +25,8 @@ type statementLocks struct {
 	runsRoutines bool
 	// copied has the functions in the checks and indexes that it computes. Its user must be allowed to call them.
 	copied []*catalog.Table
+	// sweeps stand for the locks that an earlier ALTER TABLE has not taken: see sweepsOf.
+	sweeps []table.Sweep
 }
 
 func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLocks) {
@@ -49,6 +52,9 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 		}
 	}
 	w.narrowLocks()
+	if needs.usesRows {
+		needs.sweeps = sweepsOf(p, schema.Published())
+	}
 	needs.oneRow = len(p.Uses) == 1 && len(w.followed) == 0 && writesOneRow(p.Root)
 	needs.readsUnseen = runs && (readsSequence || needs.runsRoutines)
 	return needs

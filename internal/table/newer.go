@@ -211,13 +211,9 @@ func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID
 // newerKeys returns the foreign keys of some tables that the transaction's writes have yet to be checked against.
 func (s *Statement) newerKeys(tables []catalog.TableID) []catalog.Reference {
 	t := s.txn
-	has := func(schema *catalog.Schema, r catalog.Reference) bool {
-		child := schema.TableByID(r.Child.ID)
-		return child != nil && child.ForeignKey(r.ID) != nil
-	}
 	return slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
 		_, checked := t.keyChecks.state().checkedAt[r.ID]
 		return checked || r.Pending || r.State != catalog.Valid || t.keyChecks.defers(r.ForeignKey) || !slices.Contains(tables, r.Child.ID) ||
-			has(t.used.firstWrittenUnder, r) || !has(s.schema.Published(), r)
+			hasKey(t.used.firstWrittenUnder, r) || !hasKey(s.schema.Published(), r)
 	})
 }

@@ -93,6 +93,7 @@ func (d *derivation) reconcile(buffered *writeset.Table) (*codec.Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.addStragglerChecks(buffered)
 	return table, cmp.Or(d.checkFiredAll(d.schema, buffered), d.awaitProtection(buffered, table),
 		d.awaitColumns(buffered, table), d.bringUpToDate(buffered, table))
 }

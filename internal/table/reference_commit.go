@@ -418,12 +418,16 @@ func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforc
 	if err != nil {
 		return err
 	}
-	mode := observe
-	if enforced {
+	unsearched := slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return t.keyChecks.searchFor(fk, r) != 0 })
+	mode, missesAction := observe, enforced && t.missesAction(s.schema, fk, unsearched)
+	if missesAction {
+		mode = refuse
+	} else if enforced {
 		mode = applyAction
 	}
-	unsearched := slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return t.keyChecks.searchFor(fk, r) != 0 })
-	if err := t.searchChildren(ctx, fk, unsearched, mode); err != nil {
+	if err := t.searchChildren(ctx, fk, unsearched, mode); missesAction && pgerr.Is(err, pgerr.ForeignKeyViolation) {
+		return errMissedAction
+	} else if err != nil {
 		return err
 	}
 	// The children of a key that has passed to another row may have missed their action too, and can no longer be told from that row's.
@@ -439,6 +443,19 @@ func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforc
 		}
 	}
 	return t.checkOwnChildren(fk, removals, false)
+}
+
+// missesAction reports whether a key would change the children of some removals, though another transaction has added it
+// since this one began to write. In PostgreSQL the removal would have come first, and no statement has asked for the action.
+func (t *Txn) missesAction(schema *catalog.Schema, fk *foreignKey, removals []removal) bool {
+	isNewer := !hasKey(t.used.firstWrittenUnder, fk.Reference) && (fk.Pending || hasKey(schema.Published(), fk.Reference))
+	return isNewer && slices.ContainsFunc(removals, func(r removal) bool { return changesChildren(fk.actionFor(r)) })
+}
+
+// hasKey reports whether a schema has a foreign key, and not just as pending.
+func hasKey(schema *catalog.Schema, r catalog.Reference) bool {
+	child := schema.TableByID(r.Child.ID)
+	return child != nil && child.ForeignKey(r.ID) != nil
 }
 
 // errMissedAction says that a transaction removed a key before a foreign key with an action came, and that the key has children.

@@ -31,9 +31,12 @@ func (s *Statement) eachKey(ctx context.Context, references []catalog.Reference,
 		fk, err := s.txn.db.compileKey(s.schema, reference)
 		if errors.Is(err, errOffline) {
 			var current *Statement
-			current, fk, err = s.txn.beginSearch(ctx, reference.Child.ID, reference.ID)
+			current, fk, err = s.txn.beginSearch(ctx, reference.Child, reference.ID)
 			if current != nil {
 				current.reader.Rollback()
+			}
+			if err == ErrKeyReplaced && !s.txn.HasWritten(reference.Parent) { // the commit checks a child against the new key
+				err = nil
 			}
 		}
 		if fk != nil {
@@ -67,18 +70,22 @@ func (t *Txn) presentStatement(ctx context.Context) (*Statement, error) {
 }
 
 // beginSearch is presentStatement, at a time when both of a key's tables are online. It returns a key as that statement's schema has it, or two
-// nils if the key is gone.
-func (t *Txn) beginSearch(ctx context.Context, child catalog.TableID, key base.IndexID) (*Statement, *foreignKey, error) {
+// nils if the key is gone. child is the caller's definition of the key's table.
+func (t *Txn) beginSearch(ctx context.Context, child *catalog.Table, key base.IndexID) (*Statement, *foreignKey, error) {
 	for {
 		s, err := t.presentStatement(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
 		var fk *foreignKey
-		for _, reference := range cmp.Or(s.schema.TableByID(child), new(catalog.Table)).References() {
+		present := cmp.Or(s.schema.TableByID(child.ID), new(catalog.Table))
+		for _, reference := range present.References() {
 			if reference.ID == key {
 				fk, err = t.db.compileKey(s.schema, reference)
 			}
+		}
+		if fk == nil && err == nil && hasHeir(child, present, key) {
+			err = ErrKeyReplaced
 		}
 		if fk != nil {
 			if err = t.checkFollowed(s.schema, fk); err == nil {
@@ -96,6 +103,18 @@ func (t *Txn) beginSearch(ctx context.Context, child catalog.TableID, key base.I
 			return nil, nil, err
 		}
 	}
+}
+
+// ErrKeyReplaced says that a foreign key was replaced while a statement was removing keys that it refers to. The
+// statement must not pass between the two keys, and so meet neither. The caller undoes its writes, and runs it again.
+var ErrKeyReplaced error = pgerr.New(pgerr.SerializationFailure, "could not serialize access: a foreign key was replaced while the statement was running")
+
+// hasHeir reports whether a table, which has lost a foreign key since an earlier definition, has gained one to the same parent.
+func hasHeir(earlier, present *catalog.Table, lost base.IndexID) bool {
+	was := earlier.ForeignKey(lost)
+	return was != nil && slices.ContainsFunc(present.ForeignKeys, func(is catalog.ForeignKey) bool {
+		return is.Parent == was.Parent && earlier.ForeignKey(is.ID) == nil
+	})
 }
 
 // removalsIn lists the keys that the writes between two positions have taken from the parent's rows.
@@ -260,7 +279,7 @@ func (t *Txn) openSearch(ctx context.Context, a action, mode searchMode) (*child
 	if err := t.AwaitDependencies(ctx); err != nil {
 		return nil, err
 	}
-	s, fk, err := t.beginSearch(ctx, a.fk.child.ID, a.fk.ID)
+	s, fk, err := t.beginSearch(ctx, a.fk.child.Table, a.fk.ID)
 	if s == nil {
 		return nil, err
 	}

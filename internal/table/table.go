@@ -86,6 +86,7 @@ type DB struct {
 	wideParts                             *quota.Quota
 
 	keyWatches keyWatches
+	sweeps     sweepMarks
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64
@@ -107,6 +108,7 @@ func New(config Config) *DB {
 
 		wideParts: quota.New(maxWideParts),
 	}
+	db.sweeps.turn = make(chan struct{}, 1)
 	db.keyWatches.open = map[*keyWatch]bool{}
 	db.leases.Watch(db.noteSchema)
 	return db
@@ -130,6 +132,7 @@ func (db *DB) compile(definition *catalog.Table) *codec.Table {
 		db.compiled.Clear()
 		db.lostRounds.Clear() // each comes with a change to a table, so this bounds them too
 		db.records.Clear()
+		db.sweeps.left.Clear()
 	}
 	t := codec.NewTable(definition)
 	db.compiled.Store(definition, t)

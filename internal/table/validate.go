@@ -26,7 +26,7 @@ func (t *Txn) ValidateReference(ctx context.Context, child *catalog.Table, key b
 // validateReference reads both tables at one snapshot. It calls step with each number of rows that it
 // has checked, and stops if that fails.
 func (t *Txn) validateReference(ctx context.Context, child *catalog.Table, key base.IndexID, hashes *hashspace.Range, step func(rows int) error) error {
-	parents, fk, err := t.beginSearch(ctx, child.ID, key)
+	parents, fk, err := t.beginSearch(ctx, child, key)
 	if err != nil {
 		return err
 	}

@@ -303,7 +303,7 @@ func (j commitJob) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.G
 		}
 	}
 	for _, id := range j.Withheld {
-		reservation.Needs[id] |= catalog.Offline
+		reservation.Needs[id] |= catalog.Offline | catalog.Withheld
 	}
 	e.Reserve(reservation)
 	j.Phase = reserved

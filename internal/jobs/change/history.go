@@ -80,10 +80,17 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 
 // formers returns what a restore needs of the moments before an edit. It reads the counters once the records' time
 // has passed, so they are beyond every value that has committed by then.
-func (p *publisher) formers(ctx context.Context, edit *catalog.Edit, now base.Timestamp) ([]catalog.Former, error) {
+func (p *publisher) formers(ctx context.Context, edit *catalog.Edit, moved []*proposal, now base.Timestamp) ([]catalog.Former, error) {
 	formers, sequences := edit.Formers(p.schema, now), edit.Redirected(p.schema)
 	if len(formers)+len(sequences) == 0 {
 		return nil, nil
+	}
+	for _, m := range moved {
+		for i := range formers {
+			if formers[i].Job == int64(m.job.ID) {
+				formers[i].ReservedAt = m.job.ReservedAt
+			}
+		}
 	}
 	if err := p.Clock.WaitPast(ctx, now); err != nil {
 		return nil, err

@@ -201,7 +201,7 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 				edit.SetFoundedBefore7()
 			}
 		}
-		formers, err := p.formers(ctx, edit, now.Latest)
+		formers, err := p.formers(ctx, edit, moved, now.Latest)
 		if err != nil {
 			return moved, err
 		}

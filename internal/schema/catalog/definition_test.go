@@ -15,8 +15,8 @@ import (
 func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
 		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision founded flaws",
-		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Expiry Columns Indexes Checks Offline Revision CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
-		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt Comment Generated",
+		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Expiry Columns Indexes Checks Offline Revision RedefinedIn CopiedAt Converted Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
+		reflect.TypeFor[Column]():   "Name Type NotNull Default Written Sequence Identity Hidden Collation HadNulls Dropped Missing Filled LaterDefault DefaultAt NamedIn RedefinedIn Comment Generated",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment Granted",
 		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Routines Renamed Checked Barrier",

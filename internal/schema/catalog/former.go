@@ -19,6 +19,9 @@ type Former struct {
 	At base.Timestamp
 	// Job has reserved the subject, unless it is 0. A job may take several versions to install one transaction's DDL.
 	Job int64 `json:",omitzero"`
+	// ReservedAt is below the commit of the rows of that job's transaction, or 0 if it has no commit point. It needs no
+	// format version, since an earlier release only reads these records.
+	ReservedAt base.Timestamp `json:",omitzero"`
 
 	// Object is nil if there was no object with that id.
 	ObjectID TableID `json:",omitzero"`

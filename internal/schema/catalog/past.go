@@ -80,9 +80,9 @@ func (t *Table) ChecksDigest() (digest uint64) {
 func (t *Table) forReading(withUniqueIndexes bool) *Table {
 	bare := *t
 	bare.Checks, bare.Alteration, bare.Rewritten, bare.Comment, bare.Revision, bare.CopiedAt, bare.Converted = nil, nil, nil, "", 0, 0, 0
-	bare.Columns, bare.Indexes, bare.Triggers, bare.Expiry = nil, nil, nil, nil
+	bare.Columns, bare.Indexes, bare.Triggers, bare.Expiry, bare.RedefinedIn = nil, nil, nil, nil, 0
 	for _, c := range t.Columns {
-		c.Default, c.DefaultAt, c.Comment = nil, 0, ""
+		c.Default, c.DefaultAt, c.Comment, c.NamedIn, c.RedefinedIn = nil, 0, "", 0, 0
 		bare.Columns = append(bare.Columns, c)
 	}
 	for i, ix := range t.Indexes {

@@ -78,6 +78,9 @@ const (
 	// Spilled comes with a new primary index, and says that the transaction has stored rows there before its commit (table/spill.go).
 	// Unless the table is also Emptied, it had none before. Since wire.V7.
 	Spilled
+	// Withheld comes with Offline, and only in a reservation: the table has rows that the transaction has written or
+	// locked. It needs no format version, since a node looks only at the needs that it knows.
+	Withheld
 )
 
 // IsPrivate reports whether s is a transaction's own.

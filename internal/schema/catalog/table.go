@@ -56,6 +56,8 @@ type Table struct {
 	// CopiedAt is the Revision of its last change by a block that had copied it without a lock, or that
 	// enabled a trigger which is gone again. A row that was written under an earlier one has missed the copy.
 	CopiedAt uint64 `json:",omitzero"`
+	// RedefinedIn is the schema version of its last harmful change (redefine.go), or 0. It is set only since wire.V8.
+	RedefinedIn uint64 `json:",omitzero"`
 	// Converted is read only by a COPY on a node of format 6. Until wire.V7 it counts the changes of type that could alter a value.
 	Converted uint64 `json:",omitzero"`
 
@@ -103,6 +105,9 @@ type Column struct {
 	LaterDefault bool `json:",omitzero"`
 	// DefaultAt is the table's Revision that last gave the column a new default. It is set only since wire.V6.
 	DefaultAt uint64 `json:",omitzero"`
+	// NamedIn is the schema version that added or last renamed the column, and RedefinedIn that of its last harmful
+	// change of any kind. Both are 0 for a column that is as its table was made. They are set only since wire.V8.
+	NamedIn, RedefinedIn uint64 `json:",omitzero"`
 }
 
 // Identity says whether a column is GENERATED ... AS IDENTITY.

@@ -78,7 +78,11 @@ func (c Cluster) feedFunctions() []*expr.Func {
 			return datum.NewBool(same), err
 		}, datum.Int8),
 		volatileFunction("ledgerline.partial_commits_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return asJSON(history.PartialCommits(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
+			present, err := c.Leases.Newest(env.Context)
+			if err != nil {
+				return datum.Null, err
+			}
+			return asJSON(history.PartialCommits(env.Context, c.Plane, present, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
 		volatileFunction("ledgerline.definition_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			present, err := c.Leases.Newest(env.Context)

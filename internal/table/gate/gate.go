@@ -52,6 +52,8 @@ const (
 	// See doubt.go. Each doubt has a key of its own, which begins with the last.
 	sealedKey = searchedKey + 1
 	doubtKey  = sealedKey + 1
+	// This begins the keys that are under a table's id, which no index has. They are written only since wire.V8.
+	sweepKey = doubtKey + 1
 )
 
 // idBytes is the length of the id with which each key begins.
@@ -118,6 +120,18 @@ func (g Gate) key(name uint8) txn.Key {
 
 // OccupancyKey returns the key of the index's occupancy record.
 func (g Gate) OccupancyKey() txn.Key { return g.anyKey(occupancyKey) }
+
+// SweepMark returns the key of one of a table's marks (table/sweep.go). The Gate's Index must be the table's id.
+func (g Gate) SweepMark(part uint16) txn.Key {
+	key := g.anyKey(sweepKey)
+	key.Bytes = binary.BigEndian.AppendUint16(key.Bytes, part)
+	return key
+}
+
+// IsSweepMark reports whether SweepMark has returned a key.
+func IsSweepMark(key txn.Key) bool {
+	return key.Index == store.GateIndex && len(key.Bytes) > idBytes && key.Bytes[idBytes] == sweepKey
+}
 
 func (g Gate) anyKey(name uint8) txn.Key {
 	bytes := append(binary.BigEndian.AppendUint32(nil, uint32(g.Index)), name)
