@@ -60,3 +60,22 @@ func TestAMomentBeforeARestartHasTheOldSequence(t *testing.T) {
 		conn.Do("DROP TABLE tickets")
 	}
 }
+
+func TestARestoreHasNoBlocksRowsWithoutItsDDL(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "1h"}})
+	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
+	chain.Incremental = true
+	conn.Do("CREATE TABLE t (n int PRIMARY KEY, v int); CREATE TABLE done (n int PRIMARY KEY); CREATE USER intern; GRANT SELECT ON t TO intern")
+	must(backup.Backup(t.Context(), chain))
+	var commits []string
+	for n, ddl := range []string{"REVOKE SELECT ON t FROM intern", "CREATE UNIQUE INDEX ON t (v)", "CREATE VIEW v AS TABLE t", "ALTER TABLE t ALTER v SET DEFAULT 1"} {
+		conn.Do(fmt.Sprintf("BEGIN; %s; INSERT INTO done VALUES (%d); COMMIT", ddl, n))
+		commits = append(commits, conn.Text("SELECT ledgerline.last_commit()"))
+	}
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t, done CASCADE")
+	for _, chain.At = range commits {
+		refused(t, "was committing")(backup.Restore(t.Context(), chain))
+	}
+}

@@ -102,3 +102,21 @@ func awaitJob(t *testing.T, cluster *testcluster.Cluster, condition string) {
 		return nil
 	})
 }
+
+func TestAPanicAfterTheCommitPointReportsNoFailedBlock(t *testing.T) {
+	t.Parallel()
+	cluster, conn := start(t, 1)
+	for id, c := range []struct{ point, block string }{
+		{"change.committed", "CREATE TABLE made (id int)"},
+		{"sql.notifying", "NOTIFY done"},
+	} {
+		point := cluster.Node(1).Point(c.point)
+		point.Panic()
+		conn.Do(fmt.Sprintf("BEGIN; INSERT INTO other VALUES (%d); %s", id, c.block))
+		conn.Fails(pgerr.CompletionUnknown, "COMMIT")
+		point.Release()
+		if conn.Int("SELECT count(*) FROM other WHERE id = $1", id) != 1 { // which a failed block would refuse
+			t.Errorf("the row is missing after a panic at %s", c.point)
+		}
+	}
+}

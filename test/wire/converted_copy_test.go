@@ -81,3 +81,36 @@ func TestABatchedCopyEndsAfterABlockHasConvertedItsEmptiedTable(t *testing.T) {
 	c.exchange("ERROR(0A000) Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
 	c.exchange(`RowDescription Row["0"] SELECT_1 Ready(I)`, query("SELECT count(*) FROM t WHERE price = 7"))
 }
+
+// Its last batch is full, so the COPY learns of its end only as it begins another.
+func TestABatchedCopyThatHasCommittedAllItsRowsSucceeds(t *testing.T) {
+	node := startNode(t)
+	check, c := node.Connect(), connect(t, node)
+	c.exchange("SET Ready(I)", query("SET ledgerline.copy_batch_rows = 2"))
+	for _, change := range []struct{ migration, rest, outcome string }{
+		{"ALTER TABLE t ALTER price TYPE int USING price * 100", "", "COPY_2"},
+		{"ALTER TABLE t DROP price", "", "COPY_2"},
+		{"ALTER TABLE t ALTER price TYPE int USING price * 100", "3\t7\n", "ERROR(0A000)"},
+		{"ALTER TABLE t ALTER price TYPE int USING price * 100", "bad\n", "ERROR(0A000)"},
+	} {
+		check.Do("DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, price int)")
+		between := node.Point("sql.copied-batch")
+		between.Hold()
+		c.exchange("CopyInResponse", query("COPY t FROM STDIN"), copyRows("1\t7\n2\t7\n")[0])
+		between.AwaitHeld()
+		check.Do(change.migration)
+		between.Release()
+		c.exchange(change.outcome+" Ready(I)", copyRows(change.rest)...)
+		awaitCount(t, check, "t", 2)
+	}
+}
+
+func TestACopyDoesNotCommitBehindABackfill(t *testing.T) {
+	node := startNode(t)
+	check, c := node.Connect(), connect(t, node)
+	check.Do("CREATE TABLE t (k int PRIMARY KEY, price int)")
+	c.exchange("CopyInResponse", query("COPY t (k, price) FROM STDIN"), copyRows("1\t7\n")[0])
+	check.Do("ALTER TABLE t ADD cents int")
+	check.Do("UPDATE t SET cents = price * 100")
+	c.exchange("ERROR(40001) Ready(I)", copyRows("2\t7\n")...)
+}
