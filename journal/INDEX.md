@@ -286,6 +286,9 @@ This page is generated. [README.md](README.md) says how.
 | [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
 | [4831](4831-a-key-for-an-empty-table.md) | An empty table gets its primary key without a job | current. It adds to [4820](4820-the-fixed-cost-of-a-schema-change.md) |
 | [4981](4981-generated-columns.md) | Stored generated columns | current |
+| [6200](6200-list-what-is-harmless.md) | Compare definitions by listing what is harmless | current |
+| [6201](6201-rows-and-ddl-in-either-order.md) | A block's rows and its DDL act together, in either order | current |
+| [6210](6210-a-backfill-shuts-out-older-writers.md) | A backfill shuts out the writers from before its ALTER TABLE | current |
 
 ### Bugs that independent checks found
 
@@ -423,6 +426,14 @@ This page is generated. [README.md](README.md) says how.
 | [3370](3370-an-upsert-kept-a-replaced-default.md) | An upsert or a reinsert committed a replaced default | current |
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
+| [6202](6202-an-old-ttl-deleted-a-blocks-rows.md) | An old ttl deleted a block's rows | current |
+| [6203](6203-a-dropped-cascade-deleted-a-blocks-rows.md) | A dropped cascade deleted a block's rows | current |
+| [6204](6204-a-waiting-writer-missed-a-trigger.md) | A waiting writer missed a block's trigger | current |
+| [6205](6205-a-restore-had-half-a-block.md) | A restore had a block's rows without its DDL | current |
+| [6211](6211-a-backfill-missed-an-open-transaction.md) | A backfill missed the row of an open transaction | current |
+| [6212](6212-a-later-cascade-ran-for-an-open-deletion.md) | A later cascade ran for an open deletion | current |
+| [6220](6220-a-panic-after-the-commit-point.md) | A panic after the commit point reported a failed block | current |
+| [6221](6221-a-complete-copy-reported-an-error.md) | A batched COPY reported an error after its last commit | current |
 
 ## Time
 
@@ -594,6 +605,7 @@ This page is generated. [README.md](README.md) says how.
 | [2062](2062-a-second-look-at-deferred-keys-and-new-plans.md) | A second look at deferred unique constraints, the new plans and inverted indexes | current |
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
+| [6213](6213-a-replaced-key-ran-no-action.md) | A foreign key that was replaced during a statement ran no action | current |
 
 ## Hot rows and skew
 

@@ -1,0 +1,42 @@
+# A backfill shuts out the writers from before its ALTER TABLE
+
+Status: current.
+Subject: Migrations and DDL in blocks.
+
+PostgreSQL's `ALTER TABLE` waits for open writers. Ours lets them follow the change, which is right only while nothing has relied on their end ([6211](6211-a-backfill-missed-an-open-transaction.md), [6212](6212-a-later-cascade-ran-for-an-open-deletion.md)).
+The `ALTER` must not wait (A5), and a column that nobody fills should fail nobody.
+
+## The rule
+
+A table and its columns record the schema version of their last [harmful](6200-list-what-is-harmless.md) change. A write is a *sweep* if it scans such a table whole, assigns a column that was added or renamed, or assigns one that was altered otherwise in more than a named row.
+A sweep leaves a mark on a shard, once for each node and change, and runs again if such a writer has committed between its snapshot and the mark. A writer from before the change checks at its commit that no mark is newer than its first write, and otherwise gets 40001. `table/sweep.go` has the argument.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fail every writer that crosses a harmful change | Simple, but each `ADD COLUMN` would fail all blocks in flight. |
+| The backfill waits for older writers | That is PostgreSQL's outcome. But every node must be asked, so a dead node or one idle transaction would stop all updates of the new column. |
+| The writer scans for filled rows at its commit | A scan of the table for each block in flight, and it misses a backfill that has not committed. |
+| Marks as tombstones, like those of foreign keys | We built this first. They are collected after the retention, a minute by default, and their checks expire with each leader and each new foreign key. Any older writer would have failed. |
+| **Marks as keys of the gates' index, under the table's id** | Chosen. They last, pass a full disk, and need no change to the shards. |
+
+We first let a node mark at once. But a node that still has the old version can then begin a writer after the mark, which is not left again. So the mark waits until every node has the change.
+
+We also first left every mark before the sweep ran. Existing tests showed that this failed writers whose outcome had been right: one whose row the backfill waits for, one that only deletes, and a slow statement that comes to its rows after the backfill.
+So an update or deletion of many rows marks once it has run, and the other two pass.
+
+## Cost
+
+- The first sweep on each node, after a change or a restart, costs a read of etcd and a small commit. If a node has died before it had the change, that waits for its lease. Other statements pay nothing.
+- A writer that crosses a change commits on one more shard.
+- A backfill runs twice if an older writer commits during it. If it cannot, as under a kept snapshot, it gets 40001.
+- The planner may scan a small table whole for an ordinary condition, and that counts as a sweep.
+- A few keys of about 30 bytes stay for each altered table, also after its drop.
+- Nothing is recorded until the catalog's revision is format 8.
+
+## What is left
+
+A query that only reads leaves no mark, nor does a copy by ranges of keys. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
+
+`TestAnOpenTransactionDoesNotSlipPastAMigration` crosses eighteen migrations with an open insert, update and deletion, against PostgreSQL. See also `TestWhoGivesWayWhenAStragglerMeetsABackfill` and `TestACopyDoesNotCommitBehindABackfill`.
