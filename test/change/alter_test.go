@@ -27,7 +27,7 @@ func TestAlterTable(t *testing.T) {
 		"a wait for a widened row":      waitForAWidenedRow,
 		"a snapshot before NOT NULL":    snapshotPrecedesNotNull,
 		"a key that was free":           freeKeyIsTakenAfterARewrite,
-		"a default for a new key":       commitSetsADefaultFromASequence,
+		"a default for a new key":       newerKeySetsADefaultFromASequence,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
@@ -283,12 +283,14 @@ func freeKeyIsTakenAfterARewrite(f *fixture) {
 	}
 }
 
-func commitSetsADefaultFromASequence(f *fixture) {
+func newerKeySetsADefaultFromASequence(f *fixture) {
 	conn := testcluster.Connect(f.T, f.bystander.DSN)
 	f.admin.Do("CREATE SEQUENCE heirs START 2; CREATE TABLE child (parent int DEFAULT nextval('heirs')); INSERT INTO child VALUES (1)")
 	conn.Do("BEGIN; DELETE FROM t WHERE id = 1")
 	f.admin.Do("ALTER TABLE child ADD FOREIGN KEY (parent) REFERENCES t ON DELETE SET DEFAULT")
-	conn.Do("COMMIT")
+	conn.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.wantRows("SELECT parent FROM child", "1")
+	conn.Do("DELETE FROM t WHERE id = 1")
 	f.wantRows("SELECT parent FROM child", "2")
 	f.admin.Do("DROP TABLE child; DROP SEQUENCE heirs")
 }

@@ -167,35 +167,29 @@ func openWhileTheKeyIsAdded(f *family) {
 	f.b.Do("begin; delete from parent where id = 3")
 	f.admin.Do(addKey)
 	f.a.Fails(pgerr.ForeignKeyViolation, "commit")
-	f.b.Do("commit")
+	f.b.Fails(pgerr.SerializationFailure, "commit")
+	f.expectChildren("3")
+	f.b.Do("delete from parent where id = 3")
 	f.expectChildren()
 }
 
-// The commit of a block that did not know the key gives a child what became of its own parent.
+// The commit of a block that did not know the key runs none of its actions, whichever row has a child's key by then.
 func movedWhileTheKeyIsAdded(f *family) {
 	const move = "update parent set id = 4 where id = 3; "
 	f.admin.Do("alter table parent add code int unique")
-	for _, test := range []struct {
-		column, writes string
-		want           []string // nil for 40001
-	}{
-		{"id", move + "update parent set id = 5 where id = 4; insert into parent values (4)", []string{"5", "2"}},
-		{"id", move + "insert into parent values (3); delete from parent where id = 3", []string{"4", "2"}},
-		{"id", move + "delete from parent where id = 4; insert into parent values (4)", []string{"2"}},
-		{"code", move + "update parent set code = 6 where id = 4", []string{"6", "2"}},
-		{"code", "update parent set id = 4, code = 6 where id = 3; insert into parent values (3, 7)", []string{"6", "2"}},
-		{"id", "update parent set id = id + 1", nil},
+	for _, test := range []struct{ column, writes string }{
+		{"id", move + "update parent set id = 5 where id = 4; insert into parent values (4)"},
+		{"id", move + "insert into parent values (3); delete from parent where id = 3"},
+		{"id", move + "delete from parent where id = 4; insert into parent values (4)"},
+		{"code", move + "update parent set code = 6 where id = 4"},
+		{"code", "update parent set id = 4, code = 6 where id = 3; insert into parent values (3, 7)"},
+		{"id", "update parent set id = id + 1"},
 	} {
 		f.admin.Do("delete from child; delete from parent; insert into parent values (2, 2), (3, 3); insert into child values (0, 3), (1, 2)")
 		f.a.Do("begin; " + test.writes)
 		f.admin.Do("alter table child add constraint k foreign key (parent) references parent (" + test.column + ") on update cascade on delete cascade")
-		if test.want == nil {
-			f.a.Fails(pgerr.SerializationFailure, "commit")
-			f.expectChildren("3", "2")
-		} else {
-			f.a.Do("commit")
-			f.expectChildren(test.want...)
-		}
+		f.a.Fails(pgerr.SerializationFailure, "commit")
+		f.expectChildren("3", "2")
 		f.admin.Do("alter table child drop constraint k")
 	}
 }

@@ -164,7 +164,8 @@ func TestTheActionOfANewerForeignKeyMeetsOtherConstraints(t *testing.T) {
 		writer.Do("savepoint s")
 		writer.Fails(pgerr.SerializationFailure, "select * from toys full join pets on pet = id")
 		writer.Do("rollback to s")
-		writer.Fails(code, "commit")
+		writer.Fails(pgerr.SerializationFailure, "commit")
+		writer.Fails(code, "delete from names where id = 2")
 		builder.Do("drop table toys, pets")
 	}
 }

@@ -184,14 +184,15 @@ func TestAStatementThatMissedAWholeLockStartsAgain(t *testing.T) {
 	}
 }
 
-func TestACommitTakesTheLockForANewerForeignKeysAction(t *testing.T) {
+func TestANewerForeignKeysActionChangesNoLockedTable(t *testing.T) {
 	c := clusterWithOneRow(t)
 	deleter, holder := c.Node(1).Connect(), c.Node(2).Connect()
 	holder.Do("create table child (parent int); insert into child values (1)")
 	deleter.Do("begin; delete from test")
 	holder.Do("alter table child add foreign key (parent) references test on delete cascade")
 	holder.Do("begin; lock child in share mode")
-	committed := goWaiting(c.Node(1), deleter, "commit")
+	deleter.Fails(pgerr.SerializationFailure, "commit")
+	committed := goWaiting(c.Node(1), deleter, "delete from test")
 	if rows := holder.Int("select count(*) from child"); rows != 1 {
 		t.Errorf("the holder sees %d rows", rows)
 	}
