@@ -30,9 +30,9 @@ func TestABlockFindsARivalInAnIndexThatIsGone(t *testing.T) {
 			conn.Do(`create table t (id int primary key, u int); create unique index by_u on t (u);
 				create table work (id int); insert into t values (0, 0), (100, 100)`)
 			rivals := [][]string{
-				{"insert into t values (-#, #)", "delete from t where u = #"},
-				{"insert into t values (-#, #); delete from t where u = #"},
-				{"insert into t values (-#, -#)", "delete from t where u in (0, -#)"}, // no rival
+				{"insert into t values (-#, #)", "delete from t where id = -#"},
+				{"insert into t values (-#, #); delete from t where id = -#"},
+				{"insert into t values (-#, -#)", "delete from t where id = 0; delete from t where id = -#"}, // no rival
 			}
 			const bystander = 2
 			if strings.HasPrefix(steps, "rewrite") {

@@ -25,7 +25,7 @@ func TestABlockFindsARivalInASuccessorWithOtherKeys(t *testing.T) {
 		conn.Do(c.widen)
 		conn.Do("create unique index on t (" + c.new + ")")
 		conn.Do("drop index old")
-		conn.Do("insert into t values (3, 1, 'a'); delete from t")
+		conn.Do("insert into t values (3, 1, 'a'); delete from t where id = 3; delete from t where id = 0")
 		if err := holder.Try("commit"); testcluster.Code(err) != pgerr.SerializationFailure {
 			t.Errorf("after (%s) had replaced (%s), the block got %v", c.new, c.old, err)
 		}
