@@ -84,7 +84,6 @@ func missAWrite(f *fixture, other *testcluster.Conn) {
 		code      pgerr.Code
 	}{
 		{twoRows, "ALTER TABLE t ALTER v TYPE smallint", pgerr.NumericValueOutOfRange},
-		{"", "INSERT INTO t VALUES (1, 1); ALTER TABLE t ALTER v TYPE text", pgerr.SerializationFailure},
 		{"", "ALTER TABLE t ALTER v TYPE float USING v + random()", pgerr.SerializationFailure},
 	} {
 		f.admin.Do(freshTables + c.rows)
@@ -94,6 +93,13 @@ func missAWrite(f *fixture, other *testcluster.Conn) {
 		f.admin.Do("COMMIT")
 		f.wantRows("SELECT v FROM t WHERE id = 3", "100000")
 	}
+	// A block that has written the table keeps the write out instead.
+	f.admin.Do(freshTables)
+	f.admin.Do("BEGIN; INSERT INTO t VALUES (1, 1); ALTER TABLE t ALTER v TYPE text")
+	written := f.startWaiting(other, "INSERT INTO t VALUES (3, 100000)")
+	f.admin.Do("CREATE TABLE copy AS TABLE t; ALTER TABLE t ALTER v TYPE text USING 'copied'; COMMIT")
+	f.must(<-written)
+	f.wantRows("SELECT v FROM t ORDER BY id", "copied 100000")
 }
 
 // These statements have no lock that keeps them off a staged table. Their wait must not hold up the block for ever.

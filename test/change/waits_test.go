@@ -88,9 +88,10 @@ func TestDDLBehindABlocksJobObeysLockTimeout(t *testing.T) {
 
 func TestLockTimeoutBehindABlockEndsOnlyTheDDLThatAClientWaitsFor(t *testing.T) {
 	f := startAlone(t)
+	f.admin.Do("CREATE TABLE log (id int)") // a row in t would make the block lock that, and so keep out even a detached job
 	reserved := f.owner.Point("change.table")
 	reserved.HoldNext()
-	altered := f.owner.Connect().Go("BEGIN; INSERT INTO t VALUES (2, 2); ALTER TABLE t ADD b int; COMMIT")
+	altered := f.owner.Connect().Go("BEGIN; INSERT INTO log VALUES (2); ALTER TABLE t ADD b int; COMMIT")
 	reserved.AwaitHeld()
 	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'; SET ledgerline.detach = on")
 	detached := f.admin.Int("CREATE INDEX detached ON t (id)")
@@ -102,7 +103,7 @@ func TestLockTimeoutBehindABlockEndsOnlyTheDDLThatAClientWaitsFor(t *testing.T) 
 	reserved.Release()
 	f.must(<-altered)
 	f.awaitEnd(detached, "done")
-	if indexes, rows := f.admin.Int("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), f.admin.Int("SELECT count(*) FROM t"); indexes != 2 || rows != 2 {
+	if indexes, rows := f.admin.Int("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), f.admin.Int("SELECT count(*) FROM (SELECT id FROM t UNION ALL TABLE log) both_tables"); indexes != 2 || rows != 2 {
 		t.Errorf("there are %d indexes and %d rows, want 2 of each", indexes, rows)
 	}
 }
