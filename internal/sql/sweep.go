@@ -87,7 +87,8 @@ func (s *Session) drainSweeping(ctx context.Context, p *Portal) (count int64, er
 			return 0, err
 		}
 	}
-	if count, err = s.drain(ctx, p); err != nil || !last || s.block.txn.MayHaveCommitted() {
+	count, err = s.drain(ctx, p)
+	if err != nil || !last || s.block.txn.MayHaveCommitted() {
 		return count, err
 	}
 	return count, at.MarkSweeps(ctx, generic.needs.sweeps, false)
