@@ -89,7 +89,7 @@ func TestDDLBehindABlocksJobObeysLockTimeout(t *testing.T) {
 func TestLockTimeoutBehindABlockEndsOnlyTheDDLThatAClientWaitsFor(t *testing.T) {
 	f := startAlone(t)
 	f.admin.Do("CREATE TABLE log (id int)") // a row in t would make the block lock that, and so keep out even a detached job
-	reserved := f.owner.Point("change.table")
+	reserved := f.owner.Point("change.commit.reserved")
 	reserved.HoldNext()
 	altered := f.owner.Connect().Go("BEGIN; INSERT INTO log VALUES (2); ALTER TABLE t ADD b int; COMMIT")
 	reserved.AwaitHeld()

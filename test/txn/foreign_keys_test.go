@@ -204,7 +204,10 @@ func aNodeThatLacksTheKeysColumn(f *family) {
 	committed.AwaitHeld()
 	f.Node(2).SetFault("lease.never-adopt", true)
 	committed.Release()
-	f.b.Do("update child set code = 7")
+	awaitTrue(f.T, "node 3 to have the column", func() bool { // to name it sooner would wait for the reservation, and so for node 2
+		return f.b.Int("select count(*) from information_schema.columns where table_name = 'child' and column_name = 'code'") == 1
+	})
+	f.b.Do("delete from child where id = 0; insert into child values (0, 3, 7)") // an update of code would wait for node 2
 	waits.HoldNext()
 	updated := f.a.Go("update child set parent = 9 where id = 0")
 	waits.AwaitHeld()
