@@ -52,7 +52,9 @@ func (e *Edit) noteRedefinition(old, t *Table, needs Needs) {
 	if e.next.Revision() < wire.V8 || t.Materialized != nil || e.next.IsTemporary(t.Namespace) {
 		return
 	}
-	if old.ActsLike(t) || needs&(Emptied|Spilled) != 0 { // no open transaction can follow those
+	was := *old
+	was.Expiry = t.Expiry                                // PostgreSQL waits for no writer to set a table's option
+	if was.ActsLike(t) || needs&(Emptied|Spilled) != 0 { // no open transaction can follow those
 		return
 	}
 	t.RedefinedIn = e.next.Version

@@ -202,33 +202,24 @@ func SameColumns(ctx context.Context, etcd clientv3.KV, present *catalog.Schema,
 }
 
 // PartialCommits returns pairs of times, from a given one on, strictly between which a backup may have only a part of a
-// transaction: its rows have committed, and its DDL is yet to be installed. The pairs are in order, and do not overlap.
-// present must have been the newest version before the call.
+// transaction: its rows have committed, and its DDL is yet to be installed. Those that end latest for a
+// transaction come first. present must have been the newest version before the call.
 func PartialCommits(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (periods [][2]base.Timestamp, _ error) {
 	formers, err := FormersSince(ctx, etcd, since)
 	if err != nil {
 		return nil, err
 	}
-	var all [][2]base.Timestamp
 	for _, f := range formers.Atomic(present) {
-		if f.ReservedAt != 0 {
-			all = append(all, [2]base.Timestamp{f.ReservedAt, max(f.At, f.At+1)}) // it still holds at its own time, which may be the last
+		if f.ReservedAt != 0 { // a Former still holds at its own time, which may be the greatest
+			periods = append(periods, [2]base.Timestamp{f.ReservedAt, max(f.At, f.At+1)})
 		}
 	}
 	err = scan(ctx, etcd, since, func(r Record) { // a truncation or a fill may leave no Former
 		if r.isOfPartialCommit() {
-			all = append(all, [2]base.Timestamp{r.ReservedAt, r.At})
+			periods = append(periods, [2]base.Timestamp{r.ReservedAt, r.At})
 		}
 	})
-	slices.SortFunc(all, func(p, q [2]base.Timestamp) int { return cmp.Compare(p[0], q[0]) })
-	for _, p := range all {
-		if last := len(periods) - 1; last >= 0 && p[0] < periods[last][1] {
-			periods[last][1] = max(periods[last][1], p[1])
-		} else {
-			periods = append(periods, p)
-		}
-	}
-	return periods, err
+	return slices.Compact(periods), err
 }
 
 func (r Record) isOfPartialCommit() bool {

@@ -111,7 +111,8 @@ func (l link) checkWholeAt(timestamp int64) error {
 		}
 	}
 	for _, period := range l.PartialCommits {
-		if before, after := period[0], period[1]; before < timestamp && timestamp < after {
+		isSettled := timestamp == l.Snapshot && !l.Cut // a run takes its snapshot while no DDL is committing
+		if before, after := period[0], period[1]; before < timestamp && timestamp < after && !isSettled {
 			return fmt.Errorf("a transaction with TRUNCATE or other DDL was committing at that moment; give --at %d for the moment before it, or --at %d for that after it", before, after)
 		}
 	}
