@@ -162,6 +162,7 @@ This page is generated. [README.md](README.md) says how.
 | [4002](4002-a-build-replayed-each-minute-of-an-outage.md) | A build replayed each minute of an outage | current |
 | [4785](4785-what-is-left-of-p4-for-an-index-change.md) | The exceptions to P4 that an index change still has, and a way out of each | open. This is reasoning from [1033](1033-what-a-schema-change-waits-for.md), [2762](2762-a-write-leaves-a-doubt.md) and [2763](2763-start-again-as-often-as-it-must.md). No code was tried |
 | [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
+| [6012](6012-an-absent-key-counts-only-in-a-live-index.md) | An absent key counts only in an index that still gets writes | current |
 
 ### Bugs that independent checks found
 
@@ -188,6 +189,8 @@ This page is generated. [README.md](README.md) says how.
 | [3361](3361-a-block-forgot-its-first-index.md) | A block that had lost its lock forgot its first index | current |
 | [3362](3362-a-blocks-own-reindex-hid-a-lost-lock.md) | A block's own REINDEX hid a lost lock | current |
 | [3363](3363-a-successor-with-other-keys.md) | A successor with other keys was not taken for one | current |
+| [6013](6013-a-duplicate-passed-across-a-reindex.md) | A duplicate passed its statement across a `REINDEX` | current |
+| [6017](6017-a-refusal-rested-on-a-row-that-was-gone.md) | A refusal rested on a row that was gone | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 
@@ -426,6 +429,7 @@ This page is generated. [README.md](README.md) says how.
 | [3370](3370-an-upsert-kept-a-replaced-default.md) | An upsert or a reinsert committed a replaced default | current |
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
+| [6015](6015-an-upsert-judged-a-row-from-before-a-rewrite.md) | An upsert judged a row from before a rewrite | current |
 | [6202](6202-an-old-ttl-deleted-a-blocks-rows.md) | An old ttl deleted a block's rows | current |
 | [6203](6203-a-dropped-cascade-deleted-a-blocks-rows.md) | A dropped cascade deleted a block's rows | current |
 | [6204](6204-a-waiting-writer-missed-a-trigger.md) | A waiting writer missed a block's trigger | current |
@@ -523,6 +527,8 @@ This page is generated. [README.md](README.md) says how.
 | [4201](4201-advisory-locks-belong-to-a-database.md) | Advisory locks belong to a database | current |
 | [4862](4862-waiters-share-one-copy-of-a-queue.md) | Waiters share one copy of a lock's queue, and clients get a ration of etcd | current |
 | [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | current |
+| [6001](6001-bound-the-calls-of-an-advisory-lock.md) | A request for an advisory lock takes a bounded number of calls | current |
+| [6005](6005-one-rule-of-who-blocks-whom.md) | One rule says who blocks whom among advisory locks | current |
 
 ### Bugs that independent checks found
 
@@ -575,6 +581,12 @@ This page is generated. [README.md](README.md) says how.
 | [3385](3385-one-cut-link.md) | One cut link fails statements | superseded by [4861](4861-a-detour-around-a-cut-link.md) |
 | [4860](4860-leave-a-hung-leader.md) | A gateway leaves a hung leader for its successor | current |
 | [4871](4871-a-read-gives-up-as-its-later-lock-would.md) | A read gives up as its later lock would | current |
+| [6002](6002-a-crowd-wedged-a-nodes-advisory-locks.md) | A crowd wedged a node's advisory locks | current |
+| [6003](6003-shared-tries-failed-each-other.md) | Tries for a shared lock failed each other | current |
+| [6004](6004-a-dead-nodes-lock-outlasted-its-lease.md) | A dead node's advisory lock outlasted its lease | current |
+| [6006](6006-an-upgrade-was-taken-for-a-deadlock.md) | An upgrade of an advisory lock was taken for a deadlock | current |
+| [6007](6007-the-order-of-a-queue-gave-a-deadlock.md) | The order of an advisory queue gave a deadlock | current |
+| [6008](6008-a-lost-advisory-lock-fenced-no-write-to-etcd.md) | A lost advisory lock fenced no write to etcd | current |
 
 ## Foreign keys and constraints
 
@@ -605,6 +617,7 @@ This page is generated. [README.md](README.md) says how.
 | [2062](2062-a-second-look-at-deferred-keys-and-new-plans.md) | A second look at deferred unique constraints, the new plans and inverted indexes | current |
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
+| [6014](6014-a-child-missed-its-parent-across-a-reindex.md) | A child missed its parent across a `REINDEX` | current |
 | [6213](6213-a-replaced-key-ran-no-action.md) | A foreign key that was replaced during a statement ran no action | current |
 
 ## Hot rows and skew
@@ -831,6 +844,7 @@ This page is generated. [README.md](README.md) says how.
 | [3670](3670-a-return-body-read-another-column.md) | A RETURN body read another column | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
 | [4540](4540-a-check-of-order-rows-and-dates.md) | An independent check of the order of work, row types and dates | current |
 | [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
+| [6000](6000-a-newer-postgresql-refuses-more.md) | A newer PostgreSQL refuses more changes, and a test took that for an answer | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -876,6 +890,8 @@ This page is generated. [README.md](README.md) says how.
 | [3533](3533-a-new-column-ended-a-first-batch.md) | A new column ended the first batch of a COPY | current |
 | [3601](3601-a-prepared-copy-failed-after-ddl.md) | A prepared COPY TO failed after DDL | current |
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
+| [6010](6010-a-failed-discard-all-leaked-a-session.md) | A failed `DISCARD ALL` gave a session to the next client | current |
+| [6016](6016-a-bound-write-followed-a-later-search-path.md) | A bound write followed a later `search_path` | current |
 
 ## The change feed
 
@@ -1122,6 +1138,7 @@ This page is generated. [README.md](README.md) says how.
 | [3420](3420-a-starting-node-gives-its-receipts.md) | A starting node gives its receipts | current |
 | [3421](3421-real-disks-count-as-old-after-a-start-on-copies.md) | Real disks count as old after a start on copies | current |
 | [3504](3504-full-followers-refuse-a-delete.md) | Full followers refuse a DELETE | current. Open |
+| [6009](6009-status-advised-old-copies-for-a-majority.md) | `status` advised old copies for two nodes of three | current |
 
 ## Placement and leadership
 
@@ -1213,6 +1230,7 @@ This page is generated. [README.md](README.md) says how.
 | [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
+| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | current |
 
 ## The storage engine and bulk loads
 
