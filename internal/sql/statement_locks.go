@@ -27,6 +27,8 @@ type statementLocks struct {
 	copied []*catalog.Table
 	// sweeps stand for the locks that an earlier ALTER TABLE has not taken: see sweepsOf.
 	sweeps []table.Sweep
+	// actions has what its foreign keys may write.
+	actions []keyAction
 }
 
 func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLocks) {
@@ -55,6 +57,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 	if needs.usesRows {
 		needs.sweeps = sweepsOf(p, schema.Published())
 	}
+	needs.actions = w.followed
 	needs.oneRow = len(p.Uses) == 1 && len(w.followed) == 0 && writesOneRow(p.Root)
 	needs.readsUnseen = runs && (readsSequence || needs.runsRoutines)
 	return needs
@@ -105,6 +108,7 @@ type writeWalk struct {
 }
 
 type keyAction struct {
+	child    *catalog.Table
 	key      *catalog.ForeignKey
 	onDelete bool
 }
@@ -155,7 +159,7 @@ func (w *writeWalk) narrowLocks() {
 func (w *writeWalk) act(r catalog.Reference, action catalog.Action, onDelete bool) {
 	if action == catalog.NoAction || action == catalog.Restrict {
 		w.add(r.Child.ID, tablelock.RowShare)
-	} else if step := (keyAction{r.ForeignKey, onDelete}); !slices.Contains(w.followed, step) {
+	} else if step := (keyAction{r.Child, r.ForeignKey, onDelete}); !slices.Contains(w.followed, step) {
 		w.followed = append(w.followed, step)
 		if onDelete && action == catalog.Cascade {
 			w.write(r.Child, false, true, nil)
