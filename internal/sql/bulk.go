@@ -74,6 +74,9 @@ func (e *Engine) bindBulk(ctx context.Context, job *change.Statement) (*catalog.
 	if err == nil {
 		err = checkBulk(r.statement.plan, false)
 	}
+	if err == nil {
+		err = e.Tables.MarkSweeps(ctx, r.statement.plan.needs.sweeps)
+	}
 	if err != nil {
 		return nil, change.Footprint{}, err
 	}

@@ -97,6 +97,19 @@ func TestWhoGivesWayWhenAStragglerMeetsABackfill(t *testing.T) {
 	begin("e")
 	writer.Do("UPDATE t SET e = a; COMMIT")
 	f.wantRows("SELECT count(*), count(e) FROM t", "5|5")
+
+	// A job passes over the rows that are newer than itself, so it must not wait for its first batch to shut them out.
+	begin("f")
+	f.admin.Do("BEGIN")
+	f.admin.Do("SELECT ledgerline.run_in_batches('UPDATE t SET f = a')")
+	first := f.owner.Point("sql.start")
+	first.HoldNext()
+	f.admin.Do("COMMIT")
+	first.AwaitHeld()
+	writer.Fails(pgerr.SerializationFailure, "COMMIT")
+	first.Release()
+	f.admin.Do("SELECT ledgerline.wait_job(max(id)) FROM ledgerline.jobs WHERE statement LIKE 'UPDATE%'")
+	f.wantRows("SELECT count(*), count(f) FROM t", "5|5")
 }
 
 func TestAStatementRunsTheActionOfAKeyThatIsReplacedMeanwhile(t *testing.T) {
