@@ -462,10 +462,11 @@ This page is generated. [README.md](README.md) says how.
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
 | [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
 | [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
-| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
+| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current; [6300](6300-a-commit-follows-what-it-waited-for.md) limits the early timestamp |
 | [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
 | [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current. [4910](4910-a-read-waited-for-its-round.md) lets the ration rise while the members answer quickly |
 | [4910](4910-a-read-waited-for-its-round.md) | Shorten the wait for a round in a large cluster | current. It adds to [4704](4704-let-slow-rounds-mean-fewer.md) |
+| [6300](6300-a-commit-follows-what-it-waited-for.md) | A commit follows all that passed while it waited | current |
 
 ### Bugs that independent checks found
 
@@ -500,9 +501,12 @@ This page is generated. [README.md](README.md) says how.
 | [3391](3391-a-lease-ends-by-its-holders-clock-too.md) | A lease ends by its holder's clock too | current |
 | [3422](3422-a-frozen-node-called-itself-ready.md) | A frozen node called itself ready | current |
 | [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
-| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
+| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current; [6310](6310-count-a-lease-from-elapsed-time.md) mends what it left |
 | [4700](4700-a-kept-snapshot-must-have-passed.md) | A snapshot that outlasts its statement must have passed | current |
 | [4866](4866-a-timekeeper-that-nobody-reaches-resigns.md) | A timekeeper that nobody reaches resigns | current |
+| [6301](6301-a-snapshot-had-an-update-that-was-waiting.md) | A snapshot had an update that was still waiting | current |
+| [6302](6302-a-waiter-preceded-the-holder-of-its-advisory-lock.md) | A waiter committed before the holder of its advisory lock | current |
+| [6310](6310-count-a-lease-from-elapsed-time.md) | A lease is counted from the time that has elapsed | current |
 
 ## Transactions, isolation and locks
 
@@ -609,6 +613,8 @@ This page is generated. [README.md](README.md) says how.
 | [6123](6123-a-full-disk-stopped-a-bulk-delete.md) | A full disk stopped a bulk DELETE | current |
 | [6124](6124-expired-rows-stayed-for-good.md) | Expired rows stayed for good | current |
 | [6125](6125-a-bulk-job-retried-one-row-for-ever.md) | A bulk job retried one row for ever | current |
+| [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
+| [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
 
 ## Foreign keys and constraints
 
@@ -914,6 +920,7 @@ This page is generated. [README.md](README.md) says how.
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
 | [6010](6010-a-failed-discard-all-leaked-a-session.md) | A failed `DISCARD ALL` gave a session to the next client | current |
 | [6016](6016-a-bound-write-followed-a-later-search-path.md) | A bound write followed a later `search_path` | current |
+| [6306](6306-notifications-came-out-of-order.md) | Notifications came in another order than their commits | current |
 
 ## The change feed
 
@@ -922,7 +929,8 @@ This page is generated. [README.md](README.md) says how.
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | current |
 | [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | superseded in part by [4100](4100-the-feed-sends-writes.md) and [4101](4101-positions-and-ids-in-the-feed-rise.md) |
 | [4100](4100-the-feed-sends-writes.md) | The feed sends writes, and not just outcomes | current |
-| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current |
+| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current; [6303](6303-commits-lie-on-a-grid-and-leave-room.md) changes the positions of changes |
+| [6303](6303-commits-lie-on-a-grid-and-leave-room.md) | Commits lie on a grid, and leave room for their changes | current |
 
 ### Bugs that independent checks found
 
@@ -949,6 +957,7 @@ This page is generated. [README.md](README.md) says how.
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [4500](4500-a-check-of-the-feed-and-of-panics.md) | An independent check of transcripts, panics and advisory locks | current |
 | [5040](5040-no-row-moves-between-the-parts-of-a-feed.md) | No row moves between the parts of a feed | current |
+| [6304](6304-debezium-skipped-changes.md) | Debezium skipped changes after a restart | current |
 
 ## Backups, restores and undo
 
@@ -1413,6 +1422,7 @@ This page is generated. [README.md](README.md) says how.
 | [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current, but for `slow` and the exit status, which [5066](5066-five-incidents.md) has |
 | [5065](5065-where-a-statements-time-goes.md) | Each connection adds up its waits, and each minute keeps a weighted few | current |
 | [5066](5066-five-incidents.md) | Five incidents, and what makes a node slow | current. It replaces two rows of [5060](5060-name-the-culprit.md): when the cluster is degraded, and where `slow` is |
+| [6400](6400-a-view-or-code-acts-as-its-present-owner.md) | A view or code acts with its present owner's rights, and an unknown owner has none | current |
 
 ### Bugs that independent checks found
 
@@ -1444,6 +1454,22 @@ This page is generated. [README.md](README.md) says how.
 | [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
+| [6401](6401-an-expiry-ran-a-users-trigger-as-the-superuser.md) | An expiry ran a user's trigger as the superuser | current |
+| [6402](6402-a-loaded-view-read-any-table.md) | A view that was loaded for a user read any table | current |
+| [6403](6403-a-superuser-lifted-the-check-of-a-view.md) | A superuser lifted the check of a user's view | current |
+| [6404](6404-a-restore-ran-a-dropped-users-code.md) | A restore ran a dropped user's code as the superuser | current |
+| [6405](6405-a-restore-refreshed-a-users-view.md) | A restore refreshed a user's view as the superuser | current |
+| [6406](6406-an-import-opened-a-definer-function.md) | An import opened a SECURITY DEFINER function to everyone | current |
+| [6407](6407-an-expiry-ignored-search-path.md) | An expiry ignored the database's search_path | current |
+| [6408](6408-an-old-snapshot-preceded-the-right.md) | An old snapshot showed rows from before the right to them | current |
+| [6409](6409-a-former-owner-kept-its-grants.md) | A former owner kept its grants | current |
+| [6410](6410-ddl-needed-no-usage.md) | DDL and enums needed no USAGE of the schema | current |
+| [6411](6411-a-block-granted-a-lost-table.md) | An open block granted a table that it had lost | current |
+| [6412](6412-a-fill-locked-a-parent.md) | A fill locked a parent that its user might not use | current |
+| [6413](6413-a-user-set-a-superusers-setting.md) | A user set what only a superuser may | current |
+| [6414](6414-a-cursor-read-on-after-a-revoke.md) | A cursor read on after a REVOKE | current |
+| [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
+| [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
 
 ## Fault tests and the checker
 
