@@ -61,6 +61,9 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	if role.Superuser {
 		return nil
 	}
+	if err := s.engine.Leases.AwaitNotaries(context.Background()); err != nil { // an old etcd would have old rights
+		return err
+	}
 	s.restrictedBy = schema
 	if !s.internal { // only a client connects: not a job, and not the owner as which a routine runs
 		if err := cmp.Or(user.CheckExists(schema), s.block.user.CheckConnect(schema, s.Database())); err != nil {

@@ -167,6 +167,8 @@ func (c *Catalog) source(t *table) *plan.Source {
 	source := &plan.Source{Name: t.name, OID: t.oid, Columns: t.columns, Rows: rows}
 	if fillers[t.name] != nil {
 		source.Large = largeSource{c, t}
+	} else if t.name == "pg_stat_all_tables" {
+		source.Large = tableStatistics{c, t}
 	}
 	return source
 }
@@ -228,7 +230,7 @@ func columnsOf(system *plan.System, name string) []plan.Column {
 // snapshot returns what the session of a statement sees.
 func (c *Catalog) snapshot(env *expr.Env) *snapshot {
 	session := env.Session.(Session)
-	return c.snapshotFrom(viewpoint{session.CatalogSchema(), session.User(), session.Path(), c.system})
+	return c.snapshotFrom(viewpoint{session.CatalogSchema(), session.User(), session.Path(), c.system, isDumping(session)})
 }
 
 func (c *Catalog) snapshotFrom(key viewpoint) *snapshot {
