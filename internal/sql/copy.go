@@ -198,7 +198,7 @@ func (l *copyLoader) mayHaveBeenConverted() bool {
 	switch {
 	case was.ID != is.ID || slices.ContainsFunc(now.Copy.Columns, isSwapped):
 		return true
-	case was.Primary().ID == is.Primary().ID:
+	case is.Continues(was):
 		return false
 	case is.Rewritten == nil || is.Rewritten.From != was.Primary().ID: // nothing tells a TRUNCATE from a conversion that has left no record
 		return true

@@ -449,6 +449,9 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	if err := b.restage(ctx); err != nil {
 		return err
 	}
+	if err := b.validateDeferred(ctx); err != nil {
+		return err
+	}
 	for _, step := range b.beforeDDL {
 		if err := step(ctx); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
@@ -19,10 +20,13 @@ import (
 // This file decides whether a statement spills (table/spill.go), and takes the locks for that. All of a table's rows
 // are the transaction's own if it has made or emptied the table, or if the table is empty and its writers are kept out.
 //
-// A spill checks no foreign key as it goes. At its end it keeps the writers of the parents out, and validates the table.
+// A spill checks no foreign key as it goes. At its end, or at the commit if a key is deferred, it keeps the writers of the parents out, and validates the table.
 
 // A spiller implements table.Spiller.
-type spiller struct{ *Session }
+type spiller struct {
+	*Session
+	callsRoutines bool // the statement does
+}
 
 // onlyInserts reports whether a plan's one write is an INSERT without ON CONFLICT, or a COPY.
 func onlyInserts(p *plan.Plan) bool {
@@ -40,22 +44,33 @@ func onlyInserts(p *plan.Plan) bool {
 }
 
 // BeginSpill implements table.Spiller.
-func (s spiller) BeginSpill(ctx context.Context, t *catalog.Table, pressure table.Pressure, untouched bool) (*catalog.Schema, error) {
-	b := &s.block
+func (s spiller) BeginSpill(ctx context.Context, r table.SpillRequest) (*catalog.Schema, error) {
+	b, t := &s.block, r.Table
 	if err := b.txn.SettleConfirmation(ctx); err != nil { // a statement that has spilled cannot run again
 		return nil, err
 	}
 	schema, err := s.planner.schema(ctx)
-	if err != nil || !s.maySpill(schema, t, pressure) {
+	if err != nil || !s.maySpill(schema, t, r.Pressure) {
 		return nil, err
 	}
 	spilled, isShared := schema.Spilled(t.ID), !schema.HasOnlyOwnRows(t.ID)
-	appends := spilled && untouched && b.spills.Has(t.Primary().ID) &&
+	appends := spilled && r.Untouched && b.spills.Has(t.Primary().ID) &&
 		(len(b.savepoints) == 0 || !b.savepoints[len(b.savepoints)-1].writes.Knows(t.Primary().ID))
 	// A small statement must not lock others out, nor cause a pass over all the rows so far.
-	isCostly := isShared || spilled && (!appends || len(t.ForeignKeys) > 0) ||
-		slices.ContainsFunc(t.ForeignKeys, func(fk catalog.ForeignKey) bool { return schema.OthersCanWrite(fk.Parent) })
-	if isCostly && pressure < table.Heavy {
+	isCostly := isShared || spilled && (!appends || len(t.ForeignKeys) > 0 && !r.Checked) ||
+		!spilled && slices.ContainsFunc(t.ForeignKeys, func(fk catalog.ForeignKey) bool { return schema.OthersCanWrite(fk.Parent) })
+	switch {
+	case isCostly && r.Pressure < table.Heavy:
+		return nil, nil
+	case !spilled && r.Pressure < table.Brimming:
+		if waits, err := s.spillsLate(ctx, schema, t); waits || err != nil {
+			return nil, err
+		}
+	case !s.isLast() && b.txn.DefersUnique(t) && r.Pressure == table.Full:
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large for the deferred unique constraint of relation %q", t.Name).
+			WithHint("Run SET CONSTRAINTS ALL IMMEDIATE before filling an empty table.")
+	}
+	if !s.isLast() && b.txn.DefersUnique(t) {
 		return nil, nil
 	}
 	if appends {
@@ -65,31 +80,71 @@ func (s spiller) BeginSpill(ctx context.Context, t *catalog.Table, pressure tabl
 	if err := b.txn.AwaitDependencies(ctx); err != nil {
 		return nil, err
 	}
-	edit, target := b.editPrivately(ctx, schema), t.Clone()
-	edit.Recopy(target)
-	edit.Require(t.ID, catalog.Spilled)
-	private, err := edit.Finish()
-	if err != nil { // a job is changing the table
-		return nil, nil
-	}
-	if isShared {
-		if empty, err := s.lockIfEmpty(ctx, t, pressure); !empty {
-			return nil, err
-		}
+	private, err := s.renewIndexes(ctx, t, r.Pressure, isShared)
+	if private == nil {
+		return nil, err
 	}
 	s.variables.NoteEffect()
 	b.txn.AllowNesting()
-	if err := b.txn.BeforeRewrite(ctx, t.ID); err != nil {
+	if err := b.txn.BeforeSpill(ctx, t.ID); err != nil {
 		return nil, err
 	}
 	b.noteDDL("fill " + t.Name)
-	return private, b.recordSpill(ctx, t, target)
+	return private, b.recordSpill(ctx, t, private.TableByID(t.ID))
+}
+
+// spillsLate reports whether a spill could refuse something that the transaction may do while its rows fit: a routine's
+// read of the table, or what the change feed could then not send.
+func (s spiller) spillsLate(ctx context.Context, schema *catalog.Schema, t *catalog.Table) (bool, error) {
+	if len(t.Triggers) > 0 || s.callsRoutines {
+		return true, nil
+	}
+	return s.block.txn.IsPublished(ctx, schema, t.ID)
+}
+
+// renewIndexes returns a private schema in which a table has new indexes, or nil. A statement that cannot do without
+// them waits for another's change to the table, which is brief since the table is empty.
+func (s spiller) renewIndexes(ctx context.Context, t *catalog.Table, pressure table.Pressure, needsLock bool) (*catalog.Schema, error) {
+	b := &s.block
+	waiting, cancel := s.withLockTimeout(ctx)
+	defer cancel()
+	for {
+		schema, err := s.planner.schema(ctx)
+		if err != nil || !schema.TableByID(t.ID).ActsLike(t) {
+			return nil, err
+		}
+		edit := b.editPrivately(ctx, schema)
+		edit.Recopy(schema.TableByID(t.ID).Clone())
+		edit.Require(t.ID, catalog.Spilled)
+		private, err := edit.Finish()
+		isBusy := errors.Is(err, catalog.ErrBusy) || pgerr.Is(err, pgerr.ObjectInUse)
+		switch {
+		case err != nil && (!isBusy || pressure < table.Full):
+			return nil, nil
+		case needsLock:
+			if empty, err := s.lockIfEmpty(ctx, t, pressure); !empty {
+				return nil, err
+			}
+			needsLock = false
+		case isBusy:
+			fault.Reach("sql.awaiting-change")
+			if err := s.engine.Leases.AwaitVersion(waiting, schema.Version+1); err != nil {
+				return nil, err
+			}
+		default:
+			return private, nil
+		}
+	}
+}
+
+// isLast reports whether the commit follows the running statement at once.
+func (s spiller) isLast() bool {
+	return len(s.running) == 1 && s.running[0].last && s.block.kind == implicit
 }
 
 // maySpill makes the checks that need no call. t is the table as the statement knows it.
 func (s spiller) maySpill(schema *catalog.Schema, t *catalog.Table, pressure table.Pressure) bool {
-	b, outermost := &s.block, s.running[0]
-	isLast := len(s.running) == 1 && outermost.last && b.kind == implicit
+	b, outermost, isLast := &s.block, s.running[0], s.isLast()
 	// A caller's own writes would go on in the former indexes.
 	callerWrites := slices.ContainsFunc(s.running[:len(s.running)-1], func(p *Portal) bool { return p.target.plan != nil && p.target.plan.Writes != "" })
 	commitsBatches := s.settings.CopyBatchRows > 0 && isLast && outermost.target.query.tree.GetCopyStmt() != nil
@@ -97,12 +152,12 @@ func (s spiller) maySpill(schema *catalog.Schema, t *catalog.Table, pressure tab
 	switch {
 	case s.engine.Plane.Version() < wire.V7, callerWrites, commitsBatches, s.portals.anyLocking(t.ID):
 		return false
-	case schema.TableByID(t.ID).Fingerprint() != t.Fingerprint(), schema.Staging(t.ID) != nil, slices.ContainsFunc(t.ForeignKeys, isExempt):
+	case !schema.TableByID(t.ID).ActsLike(t), schema.Staging(t.ID) != nil, slices.ContainsFunc(t.ForeignKeys, isExempt):
 		return false
 	case isLast:
 		return true
 	}
-	return !b.txn.DefersUnique(t) && (!b.txn.KeepsSnapshot() || pressure == table.Full || schema.Spilled(t.ID))
+	return !b.txn.KeepsSnapshot() || pressure == table.Full || schema.Spilled(t.ID)
 }
 
 // lockIfEmpty keeps the writers of a table out, if it has no committed row. It waits for them only as a last resort:
@@ -154,30 +209,46 @@ func newIndexes(old, target *catalog.Table) (ids []base.IndexID) {
 }
 
 // EndSpill implements table.Spiller.
-func (s spiller) EndSpill(ctx context.Context, id catalog.TableID) error {
+func (s spiller) EndSpill(ctx context.Context, id catalog.TableID, checked bool) error {
 	b := &s.block
 	for _, fk := range b.txn.PrivateSchema().TableByID(id).ForeignKeys {
-		validate := func(ctx context.Context) error { return b.validateSpilled(ctx, id, fk.ID) }
-		if b.txn.Defers(&fk) {
-			b.beforeDDL = append(b.beforeDDL, validate)
-		} else if err := validate(ctx); err != nil {
+		if checked || b.txn.Defers(&fk) {
+			continue
+		}
+		if err := b.validateSpilled(ctx, id, fk.ID); err != nil {
 			return err
 		}
 	}
 	return s.chargeSchemas()
 }
 
+// deferredKeys returns the foreign keys of the spilled tables that the transaction leaves to its commit.
+func deferredKeys(txn *table.Txn) (deferred []catalog.Reference) {
+	if !txn.HasDDL() {
+		return nil
+	}
+	for _, id := range txn.PrivateSchema().Spills() {
+		if t := txn.PrivateSchema().TableByID(id); t != nil {
+			deferred = append(deferred, slices.DeleteFunc(t.References(), func(r catalog.Reference) bool { return !txn.Defers(r.ForeignKey) })...)
+		}
+	}
+	return deferred
+}
+
+// validateDeferred comes before the commit.
+func (b *txnBlock) validateDeferred(ctx context.Context) error {
+	for _, r := range deferredKeys(b.txn) {
+		if err := b.validateSpilled(ctx, r.Child.ID, r.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // setConstraints is table.Txn.SetConstraints, and also validates the spilled tables for the keys that become immediate.
 func (b *txnBlock) setConstraints(ctx context.Context, constraints []table.Deferrable, deferred bool) error {
 	txn := b.transaction(false)
-	var wereDeferred []catalog.Reference
-	if txn.HasDDL() {
-		for _, id := range txn.PrivateSchema().Spills() {
-			if t := txn.PrivateSchema().TableByID(id); t != nil {
-				wereDeferred = append(wereDeferred, slices.DeleteFunc(t.References(), func(r catalog.Reference) bool { return !txn.Defers(r.ForeignKey) })...)
-			}
-		}
-	}
+	wereDeferred := deferredKeys(txn)
 	err := txn.SetConstraints(ctx, constraints, deferred)
 	for _, r := range wereDeferred {
 		if err == nil && !txn.Defers(r.ForeignKey) {

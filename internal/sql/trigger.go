@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
@@ -180,7 +181,12 @@ func (f *firing) AfterRow(c table.Change) error {
 			bytes += cap(rows)
 		}
 		f.queue = append(f.queue, afterEvent{c.Table, trigger, c.Event, c.IsPartial, rows})
-		return true, f.env.Memory.Grow(bytes, "the rows of AFTER triggers")
+		err := f.env.Memory.Grow(bytes, "the rows of AFTER triggers")
+		if err != nil && f.session.block.txn.IsSpilling() { // so it is no passing shortage
+			err = pgerr.New(pgerr.ProgramLimitExceeded, "statement is too large: trigger %q must keep each row that it inserts into %q", trigger.Name, c.Table.Name).
+				WithHint("Disable the trigger for the load, or insert fewer rows at a time.")
+		}
+		return true, err
 	})
 	return err
 }

@@ -228,6 +228,9 @@ func (s jobSession) NextValue(env *expr.Env, name string) (int64, error) {
 // must come first. The statement's schema has the Target already.
 func (s *Statement) Alter(ctx context.Context, old *catalog.Table, a *catalog.Alteration) error {
 	b, source, target := &s.txn.buffer, compileAltered(old, a), s.txn.db.compile(a.Target)
+	if a.Rewrites(old) {
+		s.txn.noteRewrite(old, a)
+	}
 	buffered := b.Find(source)
 	if buffered == nil {
 		return nil

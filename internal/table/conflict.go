@@ -208,7 +208,7 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 	if absent(row) || err != nil || b.Last(b.Find(c.table), row.Key) != writeset.None {
 		return txn.Entry{}, false, err
 	}
-	if row.Time > s.snapshot {
+	if row.Time > s.snapshot && !s.schema.Spilled(c.table.ID) { // a spilled row is the transaction's own
 		if s.txn.isolation != txn.ReadCommitted {
 			return row, false, errConcurrentUpdate
 		}

@@ -26,7 +26,11 @@ type ddlHistory struct {
 	truncations []truncation
 	copies      []writeRange      // the writes with which rewrites have copied rows
 	transcribed []catalog.TableID // see TranscribeDDL
-	wiped       []catalog.TableID // the tables that it has truncated after it wrote them
+	// onlyInserted has those of them that it has emptied, or found empty, and then only inserted into.
+	onlyInserted []catalog.TableID
+
+	spilled []spilledTable    // in order
+	spoiled []catalog.TableID // the tables that it has truncated after a spill, or converted after any write
 }
 
 // An era is the writes to one primary index under a definition that the transaction has then changed or dropped.
@@ -52,7 +56,7 @@ func (h *ddlHistory) endEras(b *writeset.Buffer, before, after *catalog.Schema) 
 		if was == nil || rows.Rows() == 0 || before.IsTemporary(was.Namespace) {
 			continue
 		}
-		if is := after.TableByID(rows.ID); is != nil && (!after.Drafts(is.ID) || is.IsSentLike(was)) {
+		if is := after.TableByID(rows.ID); is != nil && after.SendsLike(is, before, was) {
 			continue
 		}
 		if !slices.ContainsFunc(h.eras, func(e era) bool { return e.rows == rows && e.writes == rows.Writes() }) {
@@ -65,8 +69,8 @@ func (h *ddlHistory) endEras(b *writeset.Buffer, before, after *catalog.Schema) 
 func (t *Txn) NoteTruncation(before *catalog.Schema, emptied []*catalog.Table) {
 	noted := truncation{position: t.buffer.Len()}
 	for _, table := range emptied {
-		if h := &t.ddl.history; t.HasWritten(table.ID) || before.Spilled(table.ID) {
-			h.wiped = append(slices.Clip(h.wiped), table.ID)
+		if h := &t.ddl.history; before.Spilled(table.ID) {
+			h.spoiled = append(slices.Clip(h.spoiled), table.ID)
 		}
 		if !before.IsTemporary(table.Namespace) {
 			noted.tables = append(noted.tables, before.Excerpt(table))
@@ -118,29 +122,29 @@ func (d *privateDDL) redefines(id catalog.TableID) bool {
 
 // isPublished reports whether a publication has a table before or after the transaction's DDL, or had it meanwhile.
 func (t *Txn) isPublished(ctx context.Context, id catalog.TableID) (bool, error) {
-	schema := t.ddl.schema
-	before, after := schema.Published().TableByID(id), schema.TableByID(id)
-	if published, err := t.db.publications.Publishes(ctx, schema.Published(), before); published || err != nil {
-		return published, err
+	schema, h := t.ddl.schema, &t.ddl.history
+	if schema.Published().TableByID(id) != nil || schema.TableByID(id) != nil {
+		return t.IsPublished(ctx, schema, id)
 	}
-	if i := slices.IndexFunc(t.ddl.history.eras, func(e era) bool { return e.rows.ID == id }); i >= 0 && before == nil && after == nil {
-		first := t.ddl.history.eras[i] // the transaction has made and dropped the table, and perhaps its namespace too
-		schema, after = first.definition.Schema(), first.rows.Table.Table
+	// The transaction has made and dropped the table, and perhaps its namespace too.
+	if i := slices.IndexFunc(h.eras, func(e era) bool { return e.rows.ID == id }); i >= 0 {
+		return t.db.publications.Publishes(ctx, h.eras[i].definition.Schema(), h.eras[i].rows.Table.Table)
 	}
-	return t.db.publications.Publishes(ctx, schema, after)
+	if s := h.spillOf(id); s != nil {
+		return t.db.publications.Publishes(ctx, s.definition.Schema(), s.Table)
+	}
+	return false, nil
 }
 
 // TranscribeDDL comes before the commit of DDL. It chooses which of the tables that this redefines get a transcript.
 // That cannot wait for an attempt, since the catalog's history must tell of it.
 func (t *Txn) TranscribeDDL(ctx context.Context) error {
-	if err := t.checkSpillsHideNothing(ctx); err != nil {
+	chosen, err := t.publishedSpills(ctx)
+	if err != nil {
 		return err
 	}
-	h, chosen := &t.ddl.history, []catalog.TableID(nil)
+	h := &t.ddl.history
 	choose := func(id catalog.TableID) error {
-		if t.ddl.schema.Spilled(id) { // the buffer lacks its rows, so the feed sends them from the table
-			return nil
-		}
 		published, err := t.isPublished(ctx, id)
 		if published && !slices.Contains(chosen, id) {
 			chosen = append(chosen, id)
@@ -160,36 +164,20 @@ func (t *Txn) TranscribeDDL(ctx context.Context) error {
 		}
 		return nil
 	}
-	// A subscriber must truncate a table in the same message as those that refer to it.
-	if truncated := h.truncated(); slices.ContainsFunc(truncated, func(id catalog.TableID) bool { return slices.Contains(chosen, id) }) {
-		for _, id := range truncated {
-			if err := choose(id); err != nil {
-				return err
-			}
+	hiding, more, loads := len(chosen), h.truncated(), t.db.reached(wire.V8)
+	if loads && (t.buffer.Len() > 0 || len(h.spilled) > 0) {
+		// The catalog's history would tell of a new primary index only at the install, apart from the transaction's rows.
+		more = append(more, t.ddl.schema.Replaced()...)
+	} else if !slices.ContainsFunc(more, func(id catalog.TableID) bool { return slices.Contains(chosen, id) }) {
+		more = nil // or else a subscriber must truncate a table in the same message as those that refer to it
+	}
+	for _, id := range more {
+		if err := choose(id); err != nil {
+			return err
 		}
 	}
 	h.transcribed = chosen
-	return nil
-}
-
-// checkSpillsHideNothing fails if a published table has spilled, and its outcome lacks one of the transaction's writes.
-func (t *Txn) checkSpillsHideNothing(ctx context.Context) error {
-	for _, id := range t.ddl.schema.Spills() {
-		hides := t.ddl.schema.TableByID(id) == nil || slices.Contains(t.ddl.history.wiped, id)
-		for position := 0; position < t.buffer.Len() && !hides; position++ {
-			w := t.buffer.At(position)
-			hides = w.Table.ID == id && t.buffer.Before(w) != nil
-		}
-		if !hides {
-			continue
-		}
-		if published, err := t.isPublished(ctx, id); err != nil {
-			return err
-		} else if published {
-			return pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large for the change feed: it fills a published table, and also changes or removes rows of it").
-				WithHint("Do the two in separate transactions.")
-		}
-	}
+	h.onlyInserted = slices.DeleteFunc(slices.Clone(chosen[hiding:]), func(id catalog.TableID) bool { return !loads || !t.HasWritten(id) })
 	return nil
 }
 
@@ -197,7 +185,7 @@ func (t *Txn) checkSpillsHideNothing(ctx context.Context) error {
 func (h *ddlHistory) markTranscribed(published *catalog.Schema, changes []catalog.Change) []catalog.Change {
 	for i, c := range changes {
 		old := published.TableByID(c.ID)
-		if slices.Contains(h.transcribed, c.ID) && old != nil && c.New != nil && c.New.Primary().ID != old.Primary().ID {
+		if slices.Contains(h.transcribed, c.ID) && c.New != nil && (c.Needs&catalog.Spilled != 0 || old != nil && c.New.Primary().ID != old.Primary().ID) {
 			changes[i].Needs |= catalog.Transcribed
 		}
 	}
@@ -242,9 +230,20 @@ var errUnweighed = errors.New("table: a commit needs memory for its transcript")
 // transcriptBytes returns about how large the transcript of some tables is.
 func (t *Txn) transcriptBytes(tables []catalog.TableID) (bytes int64) {
 	for position := 0; len(tables) > 0 && position < t.buffer.Len(); position++ {
-		if w := t.buffer.At(position); slices.Contains(tables, w.Table.ID) {
+		if w := t.buffer.At(position); slices.Contains(tables, w.Table.ID) && !t.ddl.leavesToLoad(w.Table.ID, position) {
 			bytes += int64(len(w.Key) + len(t.buffer.Before(w)) + len(w.Row))
 		}
 	}
 	return min(bytes, writeset.MaxBytes)
+}
+
+// leavesToLoad reports whether a transcript can do without the write at a position. d may be nil.
+func (d *privateDDL) leavesToLoad(id catalog.TableID, position int) bool {
+	if d == nil {
+		return false
+	}
+	if s := d.history.spillOf(id); s != nil {
+		return s.since <= position && position < s.position
+	}
+	return slices.Contains(d.history.onlyInserted, id)
 }

@@ -263,6 +263,7 @@ type path struct {
 }
 
 func (s *Statement) choosePath(scan *Scan) (path, error) {
+	scan = s.atSnapshot(scan)
 	p := path{Scan: scan, table: s.txn.db.compile(scan.Table)}
 	p.index = p.table.Index(scan.Index.ID)
 	if p.index == nil || !s.CanUse(p.index.Index) {

@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
@@ -37,39 +38,53 @@ const (
 	Continuing Pressure = iota + 1
 	// Crowded says that the transaction has used half of its room.
 	Crowded
-	// Heavy is Crowded, for a statement that has itself a good part in that.
+	// Heavy is Crowded, when the table's buffered rows have a good part in that.
 	Heavy
-	// Full is Heavy, when the transaction has no room for the next row.
+	// Brimming says that the transaction has used nearly all of its room.
+	Brimming
+	// Full says that it has no room for the next row, or for the index entries of those so far.
 	Full
 )
+
+// A SpillRequest describes a statement that asks to spill.
+type SpillRequest struct {
+	Table *catalog.Table // as the statement knows it
+	Pressure
+	// Untouched says that the transaction has no locks in the table, and no buffered rows but the statement's.
+	Untouched bool
+	// Checked says that the statement has no more rows, and has found their parents under the immediate foreign keys.
+	Checked bool
+}
 
 // A Spiller is the part of a spill that needs the session.
 type Spiller interface {
 	// BeginSpill returns the private schema under which a table's rows are to be stored, or nil if they cannot be.
-	// untouched says that the transaction has no locks in the table, and no buffered rows but the statement's.
-	BeginSpill(ctx context.Context, table *catalog.Table, pressure Pressure, untouched bool) (*catalog.Schema, error)
-	// EndSpill follows the last row. It must see to the table's foreign keys.
-	EndSpill(ctx context.Context, table catalog.TableID) error
+	BeginSpill(context.Context, SpillRequest) (*catalog.Schema, error)
+	// EndSpill follows the last row. It must see to the table's immediate foreign keys, unless the rows were checked.
+	EndSpill(ctx context.Context, table catalog.TableID, checked bool) error
 }
 
 // spills is what a transaction knows of its spills.
 type spills struct {
-	tenure     int64          // of the node at the first, or 0 before
-	running    *Statement     // the one that is spilling
-	locked     []base.IndexID // the indexes in which it has asked for locks since the first
-	entryBytes int            // an estimate for the buffered rows of the statements that may spill
+	precursors map[precursorOf]*catalog.Table // that it has read, after others' spills
+	tenure     int64                          // of the node at the first, or 0 before
+	running    *Statement                     // the one that is spilling
+	locked     []base.IndexID                 // the indexes in which it has asked for locks since the first
+	entryBytes int                            // an estimate for the buffered rows of the statements that may spill
+	unweighed  int                            // the bytes of those rows that the estimate has yet to take in
 }
 
 // A spill is a statement's part in that.
 type spill struct {
-	spiller Spiller  // nil if it may not spill
-	asked   Pressure // the highest that the spiller has declined
-	due     Pressure // to ask with before the next row
-	loader  *loader  // nil unless it is spilling
-	renewed bool     // the loader's indexes are new
+	spiller Spiller      // nil if it may not spill
+	format  *codec.Table // of its table, once it has a row
+	checked bool         // see SpillRequest
+	asked   Pressure     // the highest that the spiller has declined
+	due     Pressure     // to ask with before the next row
+	loader  *loader      // nil unless it is spilling
+	renewed bool         // the loader's indexes are new
 
-	// These count what it has buffered. weighed is the part of bytes that entryBytes stands for.
-	rows, bytes, weighed, entryBytes int
+	rows, bytes, entryBytes int // that it has buffered
 }
 
 // weighStep is how many bytes of rows one row's entries stand for.
@@ -111,23 +126,20 @@ func (t *Txn) DefersUnique(table *catalog.Table) bool {
 // insertOrSpill is Insert without its triggers, for a statement that may spill.
 func (s *Statement) insertOrSpill(format *codec.Table, values []datum.Datum) error {
 	p := &s.spill
-	if p.asked == 0 && s.schema.Spilled(format.ID) {
+	if p.format == nil && s.schema.Spilled(format.ID) {
 		p.due = Continuing
 	}
-	if err := s.beginSpill(format, p.due); err != nil {
+	p.format = format
+	if err := s.beginSpill(p.due); err != nil {
 		return err
 	}
 	if p.loader != nil {
 		return p.loader.insert(s.env(), values)
 	}
 	key, row, err := s.insert(format, values)
+	p.bytes += len(key) + len(row)
 	if pgerr.Is(err, pgerr.ProgramLimitExceeded) && row != nil || pgerr.Is(err, pgerr.OutOfMemory) {
-		p.bytes += len(key) + len(row)
-		pressure := Crowded
-		if s.isHeavy() {
-			pressure = Full
-		}
-		if failure := s.beginSpill(format, pressure); failure != nil {
+		if failure := s.beginSpill(s.pressure(true)); failure != nil {
 			return failure
 		} else if p.loader != nil {
 			return p.loader.insert(s.env(), values)
@@ -136,18 +148,33 @@ func (s *Statement) insertOrSpill(format *codec.Table, values []datum.Datum) err
 	if err != nil {
 		return err
 	}
-	p.rows, p.bytes = p.rows+1, p.bytes+len(key)+len(row)
-	if p.bytes-p.weighed < weighStep && !fault.On("table.spill-early") {
+	p.rows++
+	s.txn.spills.unweighed += len(key) + len(row)
+	if s.txn.spills.unweighed < weighStep && !fault.On("table.spill-early") {
 		return nil
 	}
 	s.weigh(format, key, row)
-	if !s.txn.isCrowded() {
-		return nil
+	p.due = s.pressure(false) // above Crowded that may take locks, and so waits for a further row: one wide row alone fits
+	return s.beginSpill(min(p.due, Crowded))
+}
+
+// pressure returns the statement's, or 0 if there is none. isRefused says that the buffer has not taken its last row.
+func (s *Statement) pressure(isRefused bool) Pressure {
+	t := s.txn
+	used := t.share(t.buffer.Len(), t.buffer.Payload(), t.spills.entryBytes, t.buffer.Charged())
+	if used <= 1./2 && !isRefused {
+		return 0
 	}
-	if s.isHeavy() { // which may take locks, and so waits for a further row: one wide row alone fits
-		p.due = Heavy
+	isHeavy, isBrimming := s.isHeavy(), used > 15./16
+	switch {
+	case !isHeavy && (!isBrimming || s.schema.Spilled(s.spill.format.ID)): // a few rows at a time must not copy the table again and again
+		return Crowded
+	case isRefused || used > 1:
+		return Full
+	case isBrimming:
+		return Brimming
 	}
-	return s.beginSpill(format, Crowded)
+	return Heavy
 }
 
 // weigh estimates the entries of the rows since the last call from those of one row.
@@ -167,32 +194,32 @@ func (s *Statement) weigh(format *codec.Table, key, row []byte) {
 		}
 		deriver.Return()
 	}
-	p := &s.spill
-	bytes = bytes * (p.bytes - p.weighed) / (len(key) + len(row))
-	p.weighed, p.entryBytes, s.txn.spills.entryBytes = p.bytes, p.entryBytes+bytes, s.txn.spills.entryBytes+bytes
+	p, all := &s.spill, &s.txn.spills
+	bytes = bytes * all.unweighed / (len(key) + len(row))
+	all.unweighed, all.entryBytes, p.entryBytes = 0, all.entryBytes+bytes, p.entryBytes+bytes
 }
 
 // share returns how much of a transaction's room some rows take, of which 1 is all.
 func (t *Txn) share(rows, bytes, entryBytes int, charged int64) float64 {
 	if fault.On("table.spill-early") {
-		return float64(rows) / 8
+		return min(float64(rows)/8, 1)
 	}
 	const rowOverhead = 24 // see txn.Charge
 	return max(float64(rows*rowOverhead+bytes+entryBytes)/writeset.MaxBytes, float64(max(charged, int64(entryBytes)))/float64(t.buffer.MemoryLimit()))
 }
 
-func (t *Txn) isCrowded() bool {
-	return t.share(t.buffer.Len(), t.buffer.Payload(), t.spills.entryBytes, t.buffer.Charged()) > 1./2
-}
-
+// isHeavy takes the rows that earlier statements have buffered in the same index to be like the statement's own.
 func (s *Statement) isHeavy() bool {
-	p := &s.spill
-	return s.txn.share(p.rows, p.bytes, p.entryBytes, writeset.ChargeFor(p.rows, p.bytes)) > 1./16
+	p, times := &s.spill, 1.
+	if rows := s.txn.buffer.Find(p.format); rows != nil && p.rows > 0 {
+		times = max(float64(rows.Rows())/float64(p.rows), 1)
+	}
+	return times*s.txn.share(p.rows, p.bytes, p.entryBytes, writeset.ChargeFor(p.rows, p.bytes)) > 1./16
 }
 
 // beginSpill gives the statement a loader, unless its spiller declines.
-func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
-	t, p := s.txn, &s.spill
+func (s *Statement) beginSpill(pressure Pressure) error {
+	t, p, old := s.txn, &s.spill, s.spill.format
 	if pressure <= p.asked || p.loader != nil {
 		return nil
 	}
@@ -202,7 +229,7 @@ func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
 	isLocked := func(index *catalog.Index) bool { return slices.Contains(t.spills.locked, index.ID) }
 	isAlone := t.buffer.Len()-s.start == p.rows // or else a routine's writes lie among its rows, which then stay under the former ids
 	untouched := isAlone && (rows == nil || rows.Writes() == p.rows) && !slices.ContainsFunc(old.Indexes, isLocked)
-	schema, err := p.spiller.BeginSpill(ctx, old.Table, pressure, untouched)
+	schema, err := p.spiller.BeginSpill(ctx, SpillRequest{old.Table, pressure, untouched, p.checked})
 	if schema == nil {
 		return err
 	}
@@ -210,6 +237,10 @@ func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
 	p.loader, p.renewed = t.newLoader(ctx, schema, target, indexIDs(target.Table)), target.Primary.ID != old.Primary.ID
 	t.spills.running = s
 	if p.renewed && s.schema.Spilled(old.ID) {
+		// The copy leaves out each stored row that has a buffered write, so the loader would not meet it as a duplicate.
+		if err := s.checkUnique(ctx, s.start); err != nil {
+			return err
+		}
 		if err := p.loader.copyStored(ctx, old.Table); err != nil {
 			return err
 		}
@@ -231,7 +262,25 @@ func (s *Statement) beginSpill(old *codec.Table, pressure Pressure) error {
 		}
 		kept[i] = txn.Entry{}
 	}
-	return t.SetSchema(schema)
+	if err := t.SetSchema(schema); err != nil {
+		return err
+	}
+	t.noteSpill(target.Table)
+	return nil
+}
+
+// BeforeSpill is BeforeRewrite for a table that has only the transaction's own rows. Under a valid key all their children
+// are its own too, and its commit checks each, so a key may yet come back. Only an older orphan needs the search now.
+func (t *Txn) BeforeSpill(ctx context.Context, id catalog.TableID) error {
+	if !t.HasWritten(id) {
+		return nil
+	}
+	return t.withOwnEnv(ctx, func(s *Statement) error {
+		unproven := slices.DeleteFunc(s.schema.ReferencesTo(id), func(r catalog.Reference) bool {
+			return r.Pending || r.State == catalog.Valid || !t.keyChecks.defers(r.ForeignKey)
+		})
+		return s.ConfirmFailure(ctx, s.eachKey(ctx, unproven, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, false) }))
+	})
 }
 
 func indexIDs(t *catalog.Table) (ids []base.IndexID) {
@@ -246,8 +295,25 @@ func (l *loader) copyStored(ctx context.Context, old *catalog.Table) error {
 	return l.txn.eachStored(ctx, old, func(_ *Statement, e txn.Entry) error { return l.add(e.Key, e.Value) })
 }
 
-// endSpill waits until all the statement's rows are stored.
+// spillChecked follows the last row of a statement that was too small to pay for a validation of its whole table.
+// It checks the foreign keys of its own rows, as any statement does, and then asks to add those to the spilled ones.
+func (s *Statement) spillChecked(ctx context.Context) error {
+	p := &s.spill
+	if p.rows == 0 || p.loader != nil || len(p.format.ForeignKeys) == 0 || !s.schema.Spilled(p.format.ID) || s.pressure(false) == 0 {
+		return nil
+	}
+	if err := s.checkImmediateKeys(ctx); err != nil {
+		return err
+	}
+	p.checked, p.asked = true, 0
+	return s.beginSpill(Continuing)
+}
+
+// endSpill waits until all the statement's rows are stored, if it spills.
 func (s *Statement) endSpill(ctx context.Context) error {
+	if err := s.spillChecked(ctx); err != nil || s.spill.loader == nil {
+		return err
+	}
 	l := s.spill.loader
 	err := l.finish()
 	s.txn.spills.stop()
@@ -257,7 +323,7 @@ func (s *Statement) endSpill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.spill.spiller.EndSpill(ctx, l.target.ID)
+	return s.spill.spiller.EndSpill(ctx, l.target.ID, s.spill.checked)
 }
 
 // stop ends the spill that is running, if any.
@@ -297,4 +363,42 @@ func (s *Statement) checkNotSpilling(id catalog.TableID) error {
 func errSpilledSinceSnapshot(table *catalog.Table) error {
 	return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction that keeps its snapshot cannot read relation %q after filling it with so many rows", table.Name).
 		WithHint("Commit first, or use READ COMMITTED.")
+}
+
+// spillCovers reports whether some buffered rows fit their table in a private schema, whatever others have changed since
+// they were written. A spill stores them again under the present indexes, and from then on Rebase guards the table.
+func (t *Txn) spillCovers(private *catalog.Schema, rows *writeset.Table) bool {
+	return t.ddl != nil && t.ddl.schema.Spilled(rows.ID) || private.Spilled(rows.ID) && private.Published().TableByID(rows.ID).ActsLike(rows.Table.Table)
+}
+
+// withPrecursors comes before the commit point. It keeps the tables that have only spilled readable at the snapshots so far.
+func (t *Txn) withPrecursors(changes []catalog.Change) []catalog.Change {
+	now, err := t.db.clock.Now() // without it, the commit fails
+	for i := 0; i < len(changes) && err == nil && t.db.reached(wire.V8); i++ {
+		changes[i] = changes[i].WithPrecursor(t.ddl.schema.Published(), now.Earliest-1)
+	}
+	return changes
+}
+
+type precursorOf struct {
+	table *catalog.Table
+	index base.IndexID
+}
+
+// atSnapshot redirects a scan whose snapshot is older than another's spill to the index that the table had then.
+func (s *Statement) atSnapshot(scan *Scan) *Scan {
+	precursor := scan.Table.PrecursorAt(s.snapshot)
+	if precursor == nil || !scan.Index.Primary || scan.Lock != nil || s.reader != nil || s.txn.HasUsed(scan.Table.ID) || s.schema.Drafts(scan.Table.ID) {
+		return scan
+	}
+	p, key := &s.txn.spills, precursorOf{scan.Table, precursor.ID}
+	if p.precursors == nil {
+		p.precursors = map[precursorOf]*catalog.Table{}
+	}
+	if p.precursors[key] == nil { // which is then compiled once
+		p.precursors[key] = scan.Table.Reading(precursor)
+	}
+	former := *scan
+	former.Table, former.Index = p.precursors[key], p.precursors[key].Primary()
+	return &former
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -18,13 +19,16 @@ import (
 // A transcriber adds a transaction's transcript (package transcript) to an attempt. It goes through the writes in order.
 type transcriber struct {
 	*derivation
-	history ddlHistory // of which it drops the truncations and copies that it has passed
-	tables  map[catalog.TableID]*transcribedTable
-	header  transcript.Header
-	key     transcript.Key // of the last write
-	steps   uint32
-	bytes   int // of the batch, toward writeset.MaxBytes
-	scratch []byte
+	history     ddlHistory // of which it drops the truncations and copies that it has passed
+	tables      map[catalog.TableID]*transcribedTable
+	loads       []spilledTable // that are yet to be added
+	truncations int            // how many it has passed
+	advanced    map[int]uint32 // by position, the steps of the writes that come before their turn (transcriber_order.go)
+	header      transcript.Header
+	key         transcript.Key // of the last write
+	steps       uint32
+	bytes       int // of the batch, toward writeset.MaxBytes
+	scratch     []byte
 }
 
 // A transcribedTable is how far a transcriber has come with one table.
@@ -39,7 +43,8 @@ type transcribedTable struct {
 	definition transcript.Definition
 	eraEnd     int
 	step       uint32
-	stepStart  int // the position of the step's first write
+	stepStart  int               // the position of the step's first write
+	givers     map[keyName][]int // the writes of the era that give up each unique value; nil until advanceGivers needs it
 }
 
 // addTranscript comes after all that may fill the buffered rows.
@@ -48,7 +53,7 @@ func (d *derivation) addTranscript() error {
 		return nil
 	}
 	t := transcriber{derivation: d, tables: map[catalog.TableID]*transcribedTable{}, key: transcript.Key{Transcript: rand.Uint64()}}
-	t.bytes = txn.Charge(d.batch.Writes) - d.unreadable
+	t.bytes, t.advanced = txn.Charge(d.batch.Writes)-d.unreadable, map[int]uint32{}
 	if d.ddl != nil {
 		t.history = d.ddl.history
 	}
@@ -56,9 +61,11 @@ func (d *derivation) addTranscript() error {
 		shared := d.schema.Published().TableByID(id)
 		t.tables[id] = &transcribedTable{former: shared, oldest: shared}
 	}
+	t.planLoads()
 	for position := range d.buffer.Len() {
 		t.addTruncations(position)
-		if table := t.tables[d.buffer.At(position).Table.ID]; table != nil && !t.isCopy(position) {
+		id := d.buffer.At(position).Table.ID
+		if table := t.tables[id]; table != nil && !t.isCopy(position) && !d.ddl.leavesToLoad(id, position) {
 			if err := t.addWrite(table, position); err != nil {
 				return err
 			}
@@ -90,7 +97,11 @@ func (t *transcriber) addWrite(table *transcribedTable, position int) (err error
 	if beginsEra {
 		t.beginEra(table, position)
 	}
-	if beginsEra || w.Previous() >= table.stepStart || w.Table.StatementAt(position) > table.stepStart {
+	beginsStatement := beginsEra || w.Table.StatementAt(position) > table.stepStart
+	if beginsStatement || w.Previous() >= table.stepStart && t.advanced[position] == 0 {
+		if !beginsStatement {
+			t.advanceGivers(table, position)
+		}
 		t.steps++
 		table.step, table.stepStart = t.steps, position
 	}
@@ -100,7 +111,7 @@ func (t *transcriber) addWrite(table *transcribedTable, position int) (err error
 		return err
 	}
 	t.scratch = wire.Append(t.scratch[:0], &transcript.Write{
-		Step: table.step, Definition: table.definition, Index: w.Table.Primary.ID,
+		Step: cmp.Or(t.advanced[position], table.step), Definition: table.definition, Index: w.Table.Primary.ID,
 		Existed: before != nil, Exists: w.Row != nil, Key: w.Key, Before: before, After: w.Row,
 	})
 	return t.addRecord(store.TranscriptIndex, t.key, t.arena.Copy(t.scratch))
@@ -109,7 +120,7 @@ func (t *transcriber) addWrite(table *transcribedTable, position int) (err error
 // beginEra finds the definition that the write at a position was made under.
 func (t *transcriber) beginEra(table *transcribedTable, position int) {
 	rows := t.buffer.At(position).Table
-	table.rows, table.definition, table.eraEnd = rows, 0, t.buffer.Len()
+	table.rows, table.definition, table.eraEnd, table.givers = rows, 0, t.buffer.Len(), nil
 	if i := slices.IndexFunc(t.history.eras, func(e era) bool { return e.rows == rows && e.end > position }); i >= 0 {
 		table.definition, table.eraEnd = t.define(t.history.eras[i].definition), t.history.eras[i].end
 	} else if t.ddl.redefines(rows.ID) {
@@ -125,8 +136,9 @@ func (t *transcriber) define(excerpt catalog.Excerpt) transcript.Definition {
 	return transcript.Definition(len(t.header.Definitions))
 }
 
-// addTruncations adds those that came before the write at a position.
+// addTruncations adds those that came before the write at a position, and the loads among them.
 func (t *transcriber) addTruncations(position int) {
+	t.addLoads(position)
 	for h := &t.history; len(h.truncations) > 0 && h.truncations[0].position <= position; h.truncations = h.truncations[1:] {
 		var emptied []transcript.Replaced
 		for _, excerpt := range h.truncations[0].tables {
@@ -135,14 +147,21 @@ func (t *transcriber) addTruncations(position int) {
 			}
 		}
 		t.addReplacement(transcript.Replacement{Tables: emptied})
+		t.truncations++
+		t.addLoads(position)
 	}
 }
 
 // addRefills adds one for each table whose rows a rewrite has moved since they were stored or written.
+// A table that has a Load needs none, since that reads the last index.
 func (t *transcriber) addRefills() {
 	for _, id := range t.transcribed {
 		table, last := t.tables[id], t.schema.TableByID(id)
-		if oldest := table.oldest; oldest != nil && last != nil && last.Primary().ID != oldest.Primary().ID && t.ddl.redefines(id) {
+		switch oldest := table.oldest; {
+		case slices.Contains(t.history.onlyInserted, id):
+			t.addLoad(t.schema.Excerpt(last), true)
+		case t.history.spillOf(id) != nil:
+		case oldest != nil && last != nil && last.Primary().ID != oldest.Primary().ID && t.ddl.redefines(id):
 			refilled := t.replace(table, t.schema.Excerpt(last))
 			refilled.GainsVolatileDefault = last.GainsVolatileDefault(oldest)
 			t.addReplacement(transcript.Replacement{Refill: true, Tables: []transcript.Replaced{refilled}})

@@ -178,7 +178,7 @@ func (s *Statement) contradictsReads(c uniqueKey, entry, row txn.Entry) bool {
 	if c.index.Primary {
 		taken = codec.InsertTime(row.Value, row.Time)
 	}
-	return taken > s.snapshot && slices.ContainsFunc(s.txn.used.scanned, func(read scanned) bool { return read.table.ID == c.table.ID })
+	return taken > s.snapshot && !s.schema.Spilled(c.table.ID) && slices.ContainsFunc(s.txn.used.scanned, func(read scanned) bool { return read.table.ID == c.table.ID })
 }
 
 // lockHolder is given the entry that lockUniqueKeys has found under a unique value. It locks the committed row that has the

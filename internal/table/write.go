@@ -86,7 +86,7 @@ func (s *Statement) Finish(ctx context.Context) error {
 		return err
 	}
 	err := s.finishUpdates(ctx)
-	if err == nil && s.spill.loader != nil {
+	if err == nil && s.spill.spiller != nil {
 		err = s.endSpill(ctx)
 	}
 	if err == nil && s.schema.HasForeignKeys() {

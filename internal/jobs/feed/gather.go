@@ -160,11 +160,12 @@ type snapshot struct {
 	step
 	phase   phase
 	indexes map[base.IndexID]base.IndexID // from each to the id or the alias under which the period has its table
+	readAt  base.Timestamp
 }
 
 func (p *period) gatherSnapshot(ctx context.Context, s snapshot) error {
 	request, tables := p.request(shard.FromSnapshot, slices.Collect(maps.Keys(s.indexes))...), p.tablesOf(s.phase)
-	request.Through = s.at
+	request.Through = s.readAt
 	return p.fetch(ctx, p.shards, request, func(c *shard.Change) error {
 		c.Index = s.indexes[c.Index]
 		if !p.isInPart(tables[c.Index], c.Key) {

@@ -44,7 +44,7 @@ func (p *period) gatherReplaced(ctx context.Context, following *catalog.Schema) 
 		return err
 	}
 	for _, in := range []phase{emptying, filling, completing} {
-		rows := snapshot{end, in, map[base.IndexID]base.IndexID{}}
+		rows := snapshot{end, in, map[base.IndexID]base.IndexID{}, end.at}
 		for _, index := range r.indexes[in] {
 			rows.indexes[index] = index
 		}
@@ -86,7 +86,8 @@ func (p *period) noteReplaced(r *replaced, following *catalog.Schema, t *catalog
 			send(completing, Update)
 		}
 	case needs&catalog.Transcribed != 0 && !p.selected.isBackup(): // it has come with its transaction
-	case needs&(catalog.Spilled|catalog.Emptied) == catalog.Spilled: // it had no rows
+	case needs&(catalog.Spilled|catalog.Emptied) == catalog.Spilled && (old == nil || p.selected.operationsOn(p.past.Schema, old) != 0 || operations != AllOperations):
+		// It had no rows. A copy may still have some if the table was unlogged.
 		send(filling, Insert)
 	case old != nil && (operations == AllOperations || needs&catalog.Emptied != 0 && operations&Truncate != 0):
 		r.truncated = append(r.truncated, old)

@@ -28,7 +28,7 @@ type transcriptID struct {
 	number uint64
 }
 
-// A refill is a primary index whose rows all arrive by a Replacement.
+// A refill is a primary index whose rows all arrive by a Replacement or a Load.
 type refill struct {
 	at    base.Timestamp
 	index base.IndexID
@@ -42,7 +42,7 @@ type transcripts struct {
 	replaced map[catalog.TableID]bool // the tables of all Replacements
 }
 
-// gatherHeaders comes before any row is gathered. It adds the Replacements to the sorter.
+// gatherHeaders comes before any row is gathered. It adds the Replacements and the Loads to the sorter.
 func (p *period) gatherHeaders(ctx context.Context) error {
 	p.transcripts = transcripts{
 		aliases: map[transcriptID][]base.IndexID{}, refills: map[refill]bool{}, replaced: map[catalog.TableID]bool{},
@@ -68,6 +68,15 @@ func (p *period) gatherHeaders(ctx context.Context) error {
 			snapshots = append(snapshots, more...)
 			if err != nil {
 				return err
+			}
+		}
+		for _, load := range header.Loads {
+			if alias := aliases[load.Definition]; p.tables[alias].operations&Insert != 0 {
+				rows := snapshot{step{c.Time, key.Transcript, load.Step}, filling, map[base.IndexID]base.IndexID{p.tables[alias].Primary.ID: alias}, c.Time}
+				if !load.Committed {
+					rows.readAt--
+				}
+				snapshots, p.refills[refill{c.Time, p.tables[alias].Primary.ID}] = append(snapshots, rows), true
 			}
 		}
 		return nil
@@ -130,7 +139,7 @@ func (p *period) addReplacement(in step, r transcript.Replacement, aliases []bas
 			p.refills[refill{in.at, t.Primary.ID}] = true
 		}
 		if r.Refill && sendsAgain {
-			snapshots = append(snapshots, snapshot{in, filling, map[base.IndexID]base.IndexID{t.Primary.ID: alias}})
+			snapshots = append(snapshots, snapshot{in, filling, map[base.IndexID]base.IndexID{t.Primary.ID: alias}, in.at})
 		}
 		if err := p.add(in, forgetting, 0, &shard.Change{Index: alias}); err != nil {
 			return nil, err
@@ -141,7 +150,7 @@ func (p *period) addReplacement(in step, r transcript.Replacement, aliases []bas
 	})
 	for _, table := range append(deleted, more...) {
 		if former := aliases[table.Former]; former != 0 {
-			snapshots = append(snapshots, snapshot{in, emptying, map[base.IndexID]base.IndexID{p.tables[former].Primary.ID: former}})
+			snapshots = append(snapshots, snapshot{in, emptying, map[base.IndexID]base.IndexID{p.tables[former].Primary.ID: former}, in.at})
 		}
 		if err := p.add(in, retracting, 0, &shard.Change{Index: aliases[table.Definition]}); err != nil {
 			return nil, err

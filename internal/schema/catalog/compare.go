@@ -61,6 +61,7 @@ func (ix *Index) essence() *Index {
 	e := *ix
 	e.Name, e.Comment, e.ConstraintComment, e.Invisible = "", "", "", false
 	e.ReadableAt, e.Losses, e.Sound, e.RoutedBy = 0, 0, false, 0
+	e.Precursors = nil
 	return &e
 }
 

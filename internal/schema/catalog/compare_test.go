@@ -15,7 +15,7 @@ var harmlessFields = strings.Fields(`
 	.Comment .Revision .Alteration .Sequence.Comment .Columns.Comment .Columns.Sequence.Comment .Triggers.Comment
 	.Checks.Comment .Checks.State .ForeignKeys.Comment .ForeignKeys.State .ForeignKeys.Losses .ForeignKeys.Index
 	.Indexes.Name .Indexes.Comment .Indexes.ConstraintComment .Indexes.Invisible .Indexes.ReadableAt .Indexes.Losses
-	.Indexes.Sound .Indexes.RoutedBy`)
+	.Indexes.Sound .Indexes.RoutedBy .Indexes.Precursors.ID .Indexes.Precursors.From .Indexes.Precursors.Until`)
 
 // Reflection finds every stored field of a definition, also one that is added later, and changes it by itself.
 func TestAChangeToAnyFieldIsHarmfulUnlessItIsListed(t *testing.T) {
@@ -90,7 +90,8 @@ func TestWhatJobsKeepInADefinitionIsHarmless(t *testing.T) {
 		"a failed job's column": func(t *Table) { t.Columns = append(t.Columns, Column{Type: bigint}); t.DropColumn(1) },
 	} {
 		after := before.Clone()
-		if change(after); !before.ActsLike(after) || before.Digest() != after.Digest() {
+		change(after)
+		if !before.ActsLike(after) || before.Digest() != after.Digest() {
 			t.Errorf("%s is taken for harmful", name)
 		}
 	}

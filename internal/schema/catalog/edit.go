@@ -178,7 +178,7 @@ func (e *Edit) renumberIndexes(t *Table, since base.Timestamp) {
 		ix := *old
 		ix.ID, ix.State, ix.Published, ix.ReadableAt = base.IndexID(e.NewID()), Readable, true, 0
 		ix.Losses, ix.Origin = e.next.losses, e.next.OriginAfter(t.ID, old)
-		ix.KeepsDuplicates = false
+		ix.KeepsDuplicates, ix.Precursors = false, nil
 		e.next.MarkSound(t.ID, &ix)
 		t.Indexes[i] = &ix
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"ledgerline/internal/value/expr"
@@ -15,13 +16,18 @@ type Excerpt []*Table
 func (s *Schema) Excerpt(t *Table) Excerpt {
 	bare := t.forReading(true)
 	bare.ForeignKeys, bare.Unlogged = nil, false
+	return s.withNames(bare)
+}
+
+// withNames is Excerpt, but leaves the table as it is.
+func (s *Schema) withNames(t *Table) Excerpt {
 	needed := []*Table{s.DatabaseOf(t.Namespace), s.Scope(t.Namespace)}
-	for _, id := range bare.Enums() {
+	for _, id := range t.Enums() {
 		if enum := s.tables[id]; enum != nil {
 			needed = append(needed, s.Scope(enum.Namespace), enum)
 		}
 	}
-	return append(slices.DeleteFunc(needed, func(t *Table) bool { return t == nil }), bare)
+	return append(slices.DeleteFunc(needed, func(t *Table) bool { return t == nil }), t)
 }
 
 // Table returns the definition that the excerpt is of.
@@ -36,13 +42,39 @@ func (e Excerpt) Schema() *Schema {
 	return s
 }
 
-// IsSentLike reports whether the change feed would send a stored row alike under two definitions of a table.
-func (t *Table) IsSentLike(other *Table) bool {
-	return t.FullName() == other.FullName() && t.FullIdentity == other.FullIdentity &&
-		t.Primary().ID == other.Primary().ID && t.Primary().Constraint == other.Primary().Constraint &&
-		slices.EqualFunc(t.Columns, other.Columns, func(a, b Column) bool {
-			return a.Name == b.Name && a.Type.OID() == b.Type.OID() && a.Type.Typmod() == b.Type.Typmod()
+// StoredIn returns the excerpt with another primary index.
+func (e Excerpt) StoredIn(primary *Index) Excerpt {
+	t := e.Table().Clone()
+	t.Indexes = []*Index{primary}
+	return append(slices.Clone(e[:len(e)-1]), t)
+}
+
+// IsSentLike reports whether the change feed would send a row alike under a later excerpt of the same table.
+func (e Excerpt) IsSentLike(later Excerpt) bool {
+	was, is := e.Table(), later.Table()
+	sameColumn := func(a, b Column) bool {
+		return a.Name == b.Name && a.Type.OID() == b.Type.OID() && a.Type.Typmod() == b.Type.Typmod()
+	}
+	isRenamed := func(old *Table) bool {
+		return slices.ContainsFunc(later, func(t *Table) bool {
+			return t.ID == old.ID && (t.FullName() != old.FullName() || old.Enum != nil && printsOtherwise(old, t))
 		})
+	}
+	return was.FullIdentity == is.FullIdentity && was.Primary().Constraint == is.Primary().Constraint &&
+		slices.EqualFunc(was.Columns, is.Columns, sameColumn) && !slices.ContainsFunc(e, isRenamed)
+}
+
+// SendsLike reports whether a table of s has the stored rows that it had in an earlier schema, and the change feed would send them alike.
+func (s *Schema) SendsLike(is *Table, earlier *Schema, was *Table) bool {
+	return is.Primary().ID == was.Primary().ID && earlier.withNames(was).IsSentLike(s.withNames(is))
+}
+
+// Replaced returns the published tables to which a private schema gives another primary index.
+func (s *Schema) Replaced() []TableID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.drafted)), func(id TableID) bool {
+		was, is := s.published.tables[id], s.tables[id]
+		return was == nil || is == nil || !was.IsTable() || was.Primary().ID == is.Primary().ID
+	})
 }
 
 // GainsVolatileDefault reports whether a rewrite has added a column whose values a subscriber cannot compute.

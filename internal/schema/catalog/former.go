@@ -85,6 +85,7 @@ func (s *Schema) forBackup(id TableID) *Table {
 	for _, ix := range t.Indexes {
 		if bare := *ix; ix.State.Reads() && !ix.Hidden && ix.Replaces == 0 {
 			bare.ID, bare.Origin, bare.ReadableAt, bare.Round, bare.Losses = 0, 0, 0, 0, 0
+			bare.Precursors = nil
 			listed.Indexes = append(listed.Indexes, &bare)
 		}
 	}

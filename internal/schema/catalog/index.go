@@ -79,6 +79,9 @@ type Index struct {
 	// lists its indexes by age. It needs no format version: only a node of wire.V6 records the index of a foreign key.
 	PrecedesPrimary bool `json:",omitzero"`
 
+	// Precursors are the primary indexes that spills have replaced by this one, oldest first (spill.go). Since wire.V8.
+	Precursors []Precursor `json:",omitempty"`
+
 	// Only jobs read these.
 	RoutedBy Chooser      `json:",omitzero"`
 	Replaces base.IndexID `json:",omitzero"` // during a REINDEX, the index whose place this one is to take

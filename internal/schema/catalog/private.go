@@ -289,16 +289,20 @@ func (s *Schema) Rebase(published *Schema, job int64) (*Schema, error) {
 	next, ids := published.private(), slices.Sorted(maps.Keys(s.drafted))
 	next.drafted, next.stagings, next.skipped = s.drafted, s.stagings, s.skipped
 	next.release(job)
+	followed := map[TableID]*Table{}
 	for _, id := range ids {
 		if old := s.published.tables[id]; !sameDefinition(s.withoutStaging(old), s.withoutStaging(published.tables[id])) {
-			return nil, ErrConflict(cmp.Or(old, published.tables[id]).Name)
+			followed[id] = s.spillUnder(published, id)
+			if followed[id] == nil {
+				return nil, ErrConflict(cmp.Or(old, published.tables[id]).Name)
+			}
 		}
 		if s.Drafts(id) {
 			next.remove(id)
 		}
 	}
 	for _, id := range ids {
-		if t := s.tables[id]; t != nil && s.Drafts(id) {
+		if t := cmp.Or(followed[id], s.tables[id]); t != nil && s.Drafts(id) {
 			if err := next.checkStillFree(t, s.published.tables[id] == nil); err != nil {
 				return nil, err
 			}

@@ -9,7 +9,7 @@
 //  1. Each record is a tombstone that has a value. So no statement reads it, a split copies it, and the sweep
 //     deletes it once the safe point has passed, all as for any other tombstone.
 //  2. A Write is on the shard of its row, so a divided feed finds it in the same part as the row.
-//  3. A transcript is a sequence of steps. A step is some writes to different rows of one table, or one Replacement.
+//  3. A transcript is a sequence of steps. A step is some writes to different rows of one table, a Replacement or a Load.
 //     It ends with a statement where it can, since unique indexes need not hold in the middle of one.
 //  4. A transaction that has changed the definition of such a table has a Header, which is on the shard of HeaderHash.
 //
@@ -79,6 +79,15 @@ func (w *Write) Wire(c *wire.Codec) {
 type Header struct {
 	Definitions  []catalog.Excerpt
 	Replacements []Replacement `json:",omitempty"` // in order
+	Loads        []Load        `json:",omitempty"` // since wire.V8
+}
+
+// A Load is a step that inserts all the rows of a definition's primary index. It stands for writes that are too many to list.
+type Load struct {
+	Step       uint32
+	Definition Definition
+	// Committed says that the index is read as of the commit. Otherwise it is read as of just before, when it has the rows that have spilled.
+	Committed bool `json:",omitzero"`
 }
 
 // A Replacement is a step in which some tables lose all their rows at once.
