@@ -73,7 +73,7 @@ func (e *Engine) settledCatalog(ctx context.Context) (*catalog.Schema, error) {
 
 // CopyAsOf makes a new table with the columns and rows that another had at a time, and returns the number of rows.
 // Sessions of its own do the work, so it is no part of the caller's transaction, and has no limit of size.
-// The new table gets its name only once it is complete.
+// The new table gets its name only once it is complete, and is unlogged until then, so that no subscriber meets the other name.
 func (v *variables) CopyAsOf(ctx context.Context, source string, at base.Timestamp, target string) (rows int64, err error) {
 	if err := v.block.checkWritable("copy_as_of()"); err != nil {
 		return 0, err
@@ -99,14 +99,14 @@ func (v *variables) CopyAsOf(ctx context.Context, source string, at base.Timesta
 	defer definer.Close()
 	columns, err := c.open(ctx, from, at)
 	if err == nil { // a name that is taken fails at once
-		err = definer.Query(ctx, fmt.Sprintf("BEGIN; CREATE TABLE %s (%s); ROLLBACK; CREATE TABLE %s (%[2]s)", c.target, columns, c.unfinished))
+		err = definer.Query(ctx, fmt.Sprintf("BEGIN; CREATE TABLE %s (%s); ROLLBACK; CREATE UNLOGGED TABLE %s (%[2]s)", c.target, columns, c.unfinished))
 	}
 	if err != nil {
 		return 0, withoutPosition(err)
 	}
 	rows, err = c.copyRows(ctx)
 	if err == nil {
-		err = definer.Query(ctx, fmt.Sprintf("ALTER TABLE %s RENAME TO %s", c.unfinished, joinName(to[last:])))
+		err = definer.Query(ctx, fmt.Sprintf("ALTER TABLE %s RENAME TO %s; ALTER TABLE %s SET LOGGED", c.unfinished, joinName(to[last:]), c.target))
 	}
 	if err != nil {
 		cleaning, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)

@@ -168,6 +168,7 @@
 //   - table.rebase: A tentative row turned out otherwise.
 //   - table.reference-refused: A shard refused a commit for a foreign key, and the gateway did the statement's work again.
 //   - feed.scan: A change feed has to scan a shard, whose change log has a gap.
+//   - feed.slot-awaits-ddl: A new slot waits for a transaction with DDL that is committing.
 //   - shard.lock-wait: A request queued for a lock.
 //   - tablelock.wait, tablelock.jump: A request queued for a table's lock; and one jumped that queue to avoid a deadlock.
 //   - shard.fetch-sst-set: A replica had missed a backfill's SST set, and fetched it.
@@ -242,6 +243,7 @@
 //   - admission.give-way: A request waits for a late call to etcd.
 //   - pushdown.reduced, pushdown.update: A shard has run a statement's pushdown over a page, or is about to on a row.
 //   - feed.calling: A change feed is about to call one of the shards, on a goroutine for that call.
+//   - feed.updating: The record of a slot or of a publication is about to be written.
 //   - change.transition: A job's transition is about to be made, for the next version.
 //   - expr.yield: A long evaluation has run for another millisecond.
 //   - shard.collected: A replica has swept for a new GC safe point, which leaves no garbage in small indexes.

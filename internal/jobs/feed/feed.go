@@ -23,6 +23,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
@@ -88,7 +89,11 @@ func update[R any](ctx context.Context, s *Service, prefix, name string, change 
 			value, _ := json.Marshal(record) // it has only plain fields
 			write = clientv3.OpPut(key, string(value))
 		}
+		fault.Reach("feed.updating")
 		reply, err := s.Plane.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).Then(write).Commit()
+		if err != nil && (ctx.Err() != nil || pgerr.Is(err, pgerr.CannotConnectNow)) { // either code would say that nothing was done
+			return pgerr.New(pgerr.CompletionUnknown, "the replication slot or publication may have changed: %v", err)
+		}
 		if err != nil || reply.Succeeded {
 			return err
 		}

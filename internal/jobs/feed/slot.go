@@ -6,12 +6,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/contain"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
@@ -47,8 +49,29 @@ type Holder struct {
 	Until base.Timestamp
 }
 
-// Slots returns them all, by name.
-func (s *Service) Slots(ctx context.Context) ([]Slot, error) { return list[Slot](ctx, s, slotPrefix) }
+// Slots returns them all, by name. A slot ends with its database, so it first removes those that have outlived theirs.
+func (s *Service) Slots(ctx context.Context) ([]Slot, error) {
+	slots, err := list[Slot](ctx, s, slotPrefix)
+	schema := s.Leases.Latest()
+	isOrphan := func(slot Slot) bool { return schema.Scope(slot.Database) == nil }
+	if err != nil || !slices.ContainsFunc(slots, isOrphan) {
+		return slots, err
+	}
+	if schema, err = s.Leases.Newest(ctx); err != nil { // the node may not know of the database yet
+		return nil, err
+	}
+	for _, slot := range slots {
+		if isOrphan(slot) {
+			_ = update(ctx, s, slotPrefix, slot.Name, func(stored *Slot) (*Slot, error) { // or else the next time
+				if stored != nil && stored.Database == slot.Database {
+					return nil, nil
+				}
+				return stored, nil
+			})
+		}
+	}
+	return slices.DeleteFunc(slots, isOrphan), nil
+}
 
 // OldestNeeded returns the oldest position that a slot may keep, or 0. It also removes abandoned temporary slots.
 func (s *Service) OldestNeeded(ctx context.Context, now base.Timestamp, policy txn.Policy) (oldest base.Timestamp, err error) {
@@ -99,6 +122,9 @@ func (s *Service) CreateSlot(ctx context.Context, name string, database catalog.
 	if err := checkSlotName(name); err != nil {
 		return nil, err
 	}
+	if _, err := s.Slots(ctx); err != nil { // which may free the name
+		return nil, err
+	}
 	start, err := s.startOfLogs(ctx)
 	if err != nil {
 		return nil, err
@@ -113,9 +139,36 @@ func (s *Service) CreateSlot(ctx context.Context, name string, database catalog.
 		return &c.Slot, err
 	})
 	if err != nil {
+		if pgerr.Is(err, pgerr.CompletionUnknown) { // nobody would read it, and it would keep the history
+			c.keep().Discard()
+		}
 		return nil, err
 	}
-	return c.keep(), nil
+	if err := c.keep().awaitDDL(ctx); err != nil {
+		c.Discard()
+		return nil, err
+	}
+	return c, nil
+}
+
+// awaitDDL returns once every node has all the DDL that the feed puts before the slot's position. The time of a change
+// is chosen before its version shows, so a first copy could otherwise lack a column whose values the feed has passed.
+func (c *Claim) awaitDDL(ctx context.Context) error {
+	leases := c.service.Leases
+	if err := c.service.Clock.WaitPast(ctx, c.Confirmed); err != nil {
+		return err
+	}
+	present, err := leases.Newest(ctx)
+	if err != nil {
+		return err
+	}
+	for jobs := present.Reservers(); slices.ContainsFunc(jobs, present.HasReservation); present = leases.Latest() {
+		fault.Reach("feed.slot-awaits-ddl")
+		if err := leases.AwaitVersion(ctx, present.Version+1); err != nil {
+			return err
+		}
+	}
+	return leases.AwaitEverywhere(ctx, present.Version)
 }
 
 // Hold puts a slot at a position that is still retained, and makes it if need be. The shards write no logs for it until it is read.
@@ -221,12 +274,17 @@ func (c *Claim) store(ctx context.Context, change func(*Slot) *Slot) {
 func (c *Claim) Confirm(through base.Timestamp) { c.progress.confirm(through) }
 
 // Release frees the slot, or removes it if it is temporary.
-func (c *Claim) Release() {
+func (c *Claim) Release() { c.end(c.Temporary) }
+
+// Discard is Release for a slot whose making has failed, and removes it.
+func (c *Claim) Discard() { c.end(true) }
+
+func (c *Claim) end(removes bool) {
 	c.stop()
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	c.store(ctx, func(slot *Slot) *Slot {
-		if slot.Temporary {
+		if removes {
 			return nil
 		}
 		slot.Holder = Holder{}

@@ -168,8 +168,7 @@ func (s *Sender) createSlot(ctx context.Context, c *Command) error {
 		exported = datum.NewText(snapshot)
 	case "use":
 		if err := s.UseSnapshot(ctx, snapshot); err != nil {
-			claim.Release()
-			_ = s.Feed.DropSlot(ctx, c.slot, false) // a temporary one is gone already
+			claim.Discard()
 			return err
 		}
 	}

@@ -39,8 +39,17 @@ func (c *Catalog) fillPublications(w *writer) error {
 func (c *Catalog) eachPublished(env *expr.Env, visit func(*feed.Publication, *relation)) error {
 	publications, err := c.publications(env)
 	s := c.snapshot(env)
+	relations := slices.Clip(s.relations)
+	// A subscriber takes its tables from here, and would silently drop the changes to any other. Its user reads those anyway.
+	if len(publications) > 0 && s.user.Role(s.schema).CheckReplication() == nil {
+		for _, t := range s.local.Tables() {
+			if s.byOID[uint32(t.ID)] == nil {
+				relations = append(relations, &relation{oid: uint32(t.ID), name: t.Name, kind: tableKind, columns: t.Columns, table: t})
+			}
+		}
+	}
 	for i := range publications {
-		for _, r := range s.relations {
+		for _, r := range relations {
 			if r.kind == tableKind && publications[i].Has(s.local, r.table) {
 				visit(&publications[i], r)
 			}
