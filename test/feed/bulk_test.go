@@ -41,7 +41,7 @@ func TestSpilledRowsArriveOnce(t *testing.T) {
 	if hits := n.Point("table.loading").Hits(); hits != 7 {
 		t.Errorf("%d batches have spilled, want one for each 16 rows of a statement", hits)
 	}
-	for _, hides := range []string{"DELETE FROM made WHERE id = 1", "TRUNCATE made", "DROP TABLE made"} {
+	for _, hides := range []string{"DELETE FROM made WHERE id = 1; INSERT INTO made SELECT generate_series(21, 40)", "TRUNCATE made", "DROP TABLE made"} {
 		conn.Fails(pgerr.ProgramLimitExceeded, "TRUNCATE made; INSERT INTO made SELECT generate_series(1, 20); "+hides)
 	}
 }

@@ -21,7 +21,7 @@ func TestANameThatPassesOnLosesNoChange(t *testing.T) {
 	for _, step := range [][2]string{
 		{"ALTER TABLE n ADD c int; UPDATE n SET c = 7; INSERT INTO n VALUES (2, 8); DROP TABLE t; ALTER TABLE n RENAME TO t", "update n 1|7, insert n 2|8"},
 		{swap + "INSERT INTO t VALUES (5)", "insert t 5"},
-		{swap + "TRUNCATE u; INSERT INTO t VALUES (3, 9); INSERT INTO u VALUES (6)", "insert t 3|9, truncate u, insert u 6"},
+		{swap + "TRUNCATE u; INSERT INTO t VALUES (3, 9); INSERT INTO u VALUES (6)", "truncate u, insert u 6, insert t 3|9"},
 		{"DROP SCHEMA app CASCADE; " + remake, "insert a 1"},
 		{"DROP SCHEMA app CASCADE", ""},
 		{remake, "insert a 1"},
