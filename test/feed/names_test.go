@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pglogrepl"
+
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -34,4 +36,52 @@ func TestANameThatPassesOnLosesNoChange(t *testing.T) {
 	}
 	late.start(n)
 	late.expect(conn, strings.Join(all, ", "))
+}
+
+func TestAWriteHasTheSchemaOfItsMoment(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE SCHEMA live; CREATE SCHEMA next; CREATE TABLE live.t (v text); CREATE TABLE next.t (v text)")
+	c := subscribe(t, conn, "p", "FOR ALL TABLES")
+	c.start(n)
+	schemas, got := map[uint32]string{}, []string(nil)
+	c.watch = func(_ pglogrepl.LSN, message pglogrepl.Message) {
+		switch m := message.(type) {
+		case *pglogrepl.RelationMessage:
+			schemas[m.RelationID] = m.Namespace
+		case *pglogrepl.InsertMessage:
+			got = append(got, schemas[m.RelationID]+" "+text(m.Tuple))
+		}
+	}
+	conn.Do(`INSERT INTO live.t VALUES ('a'); INSERT INTO next.t VALUES ('b');
+		ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live; INSERT INTO live.t VALUES ('c')`)
+	c.catchUp(conn, func([]change) {})
+	if got := strings.Join(got, ", "); got != "live a, next b, live c" {
+		t.Errorf("the writes arrive as %s", got)
+	}
+}
+
+func TestACopyOfThePastArrivesUnderItsOwnName(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	c := subscribe(t, conn, "p", "FOR ALL TABLES")
+	c.start(n)
+	conn.Do("SELECT ledgerline.copy_as_of('t', now(), 'then')")
+	c.expect(conn, "truncate then, insert then 1")
+}
+
+// Neither system sends a drop. So a subscriber keeps the old rows when another table takes the name.
+func TestATableThatTakesADroppedOnesNameArrivesAsInPostgres(t *testing.T) {
+	t.Parallel()
+	n, _ := startOne(t)
+	for _, dsn := range []string{testcluster.Postgres(t, "-c", "wal_level=logical"), n.DSN} {
+		conn := testcluster.Connect(t, dsn)
+		c := subscribe(t, conn, "p", "FOR ALL TABLES")
+		conn.Do("CREATE TABLE t (id int); INSERT INTO t VALUES (1)")
+		conn.Do("DROP TABLE t; CREATE TABLE t (id int); INSERT INTO t VALUES (2)")
+		conn.Do("CREATE TABLE next (id int); INSERT INTO next VALUES (3); DROP TABLE t; ALTER TABLE next RENAME TO t")
+		must(0, c.tryConnect(dsn))
+		c.expect(conn, "insert t 1, insert t 2, insert next 3")
+	}
 }

@@ -1,11 +1,14 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 )
 
 func TestThePartsOfAFeedShareTheRowsOfARefill(t *testing.T) {
@@ -71,4 +74,27 @@ func TestNoRowMovesBetweenTheParts(t *testing.T) {
 	conn.Do("CREATE PUBLICATION whole FOR ALL TABLES WITH (part = '0/2')")
 	all.start(n)
 	all.expectFailure(pgerr.NotInPrerequisiteState)
+}
+
+// The parts have no common order, so a subscriber can get the later holder of a unique value before it loses the earlier.
+func TestKnownBugAUniqueValuePassesBetweenParts(t *testing.T) {
+	t.Parallel()
+	n, conn := startOne(t)
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE)")
+	parts := []*consumer{subscribe(t, conn, "low", "FOR TABLE t WITH (part = '0/2')"), subscribe(t, conn, "high", "FOR TABLE t WITH (part = '1/2')")}
+	for id := range 20 {
+		conn.Do(fmt.Sprintf("DELETE FROM t; INSERT INTO t VALUES (%d, 7)", id))
+	}
+	inserting := 0
+	for _, part := range parts {
+		part.start(n)
+		if strings.Contains(strings.Join(part.runs(conn), " "), "insert") {
+			inserting++
+		}
+	}
+	var bug error
+	if inserting > 1 {
+		bug = errors.New("both parts insert the same unique value")
+	}
+	knownbug.Expect(t, bug)
 }

@@ -34,6 +34,10 @@ func TestAHiddenWriteArrives(t *testing.T) {
 		{"updates", "", "UPDATE t SET u = 0 WHERE id = 1; UPDATE t SET u = 1 WHERE id = 2; UPDATE t SET u = 2 WHERE id = 1", "update t 1|0, update t 2|1, update t 1|2"},
 		// A subscriber checks the index after each row, and we only after each statement.
 		{"updates", "", "UPDATE t SET u = u + 1; UPDATE t SET u = u + 1", "update t 2|3, update t 1|2, update t 2|4, update t 1|3"},
+		// The first row recurs while the second still has the value that it has taken.
+		{"updates", `ALTER TABLE t ADD n int; CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET n = 0 WHERE id = 1; RETURN NEW; END';
+			CREATE TRIGGER touch BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.id = 2) EXECUTE FUNCTION touch(); `,
+			"UPDATE t SET u = u + 1 FROM (SELECT generate_series(1, 2) k) ordered WHERE id = k", "update t 2|3|NULL, update t 1|2|NULL, update t 1|2|0"},
 		{"everything", "", "UPDATE t SET u = u WHERE id = 1; UPDATE t SET u = 3 - u",
 			"update t 1|1, delete t 1|NULL, delete t 2|NULL, insert t 1|2, insert t 2|1"},
 		{"everything", "", "INSERT INTO t VALUES (3, 42); ALTER TABLE t DROP u; ALTER TABLE t ALTER id TYPE text",

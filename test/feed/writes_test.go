@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -210,6 +211,61 @@ func isKeyless(id string) bool { return must(strconv.Atoi(id))%len(generator{}.t
 // publication gets no refill, so each row must have the same messages in both. With them, a copy must stay equal to the tables.
 func TestEachRowHasPostgresMessages(t *testing.T) {
 	t.Parallel()
+	compareWithPostgres(t, false)
+}
+
+// The same holds if each block fills a table, unless its commit is refused.
+func TestEachSpilledRowHasPostgresMessages(t *testing.T) {
+	t.Parallel()
+	compareWithPostgres(t, true)
+}
+
+// fill returns a statement that inserts enough rows to spill.
+func (g *generator) fill(i int) string {
+	const rows = 10
+	g.ids += rows
+	step := len(g.tables)
+	return fmt.Sprintf("INSERT INTO %s (id, u, v) SELECT n, n, 0 FROM generate_series(%d, %d, %d) n", g.tables[i].name, (g.ids-rows+1)*step+i, g.ids*step+i, step)
+}
+
+// runFill runs a block that begins with a fill in both systems, or in neither. It reports whether that has committed.
+func (g *generator) runFill(t *testing.T, ours, theirs *testcluster.Conn) bool {
+	i, before := g.IntN(len(g.tables)), g.tables
+	statements := []string{"BEGIN", "TRUNCATE " + g.tables[i].name + " CASCADE"}
+	if g.IntN(2) == 0 {
+		ours.Do(statements[1])
+		theirs.Do(statements[1])
+		statements = statements[:1]
+	}
+	statements = append(statements, g.fill(i))
+	if g.IntN(2) == 0 {
+		statements = append(statements, g.write(i))
+	}
+	if g.IntN(2) == 0 {
+		statements = append(statements, g.alter(i))
+	}
+	rest := g.block()
+	statements = append(statements, rest[1:len(rest)-1]...)
+	if g.IntN(4) == 0 {
+		statements = append(statements, g.fill(i))
+	}
+	t.Log(strings.Join(statements, "; "))
+	for _, statement := range statements {
+		theirs.Do(statement)
+		ours.Do(statement)
+	}
+	err := ours.Try("COMMIT")
+	if testcluster.Code(err) == pgerr.ProgramLimitExceeded {
+		g.tables = before
+		theirs.Do("ROLLBACK")
+		return false
+	}
+	must(0, err)
+	theirs.Do("COMMIT")
+	return true
+}
+
+func compareWithPostgres(t *testing.T, spills bool) {
 	postgres := testcluster.Postgres(t, "-c", "wal_level=logical")
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--retention", "1h"}}).Node(1)
 	ours, theirs := n.Connect(), testcluster.Connect(t, postgres)
@@ -233,7 +289,19 @@ func TestEachRowHasPostgresMessages(t *testing.T) {
 	}
 	run(g.create(0), g.create(1), g.create(2), g.create(3))
 	var split int64
-	for i := range *blocks {
+	n.SetFault("table.spill-early", spills)
+	for committed, refused := 0, 0; spills && committed < *blocks/4; {
+		g.rewrites = true
+		if g.runFill(t, ours, theirs) {
+			committed++
+		} else {
+			refused++
+		}
+		if refused > *blocks {
+			t.Fatalf("%d fills were refused, and %d committed", refused, committed)
+		}
+	}
+	for i := 0; i < *blocks && !spills; i++ {
 		switch i {
 		case *blocks / 6:
 			split = ours.Int("SELECT ledgerline.split_shards(4)")
