@@ -915,6 +915,16 @@ This page is generated. [README.md](README.md) says how.
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [4500](4500-a-check-of-the-feed-and-of-panics.md) | An independent check of transcripts, panics and advisory locks | current |
 | [5040](5040-no-row-moves-between-the-parts-of-a-feed.md) | No row moves between the parts of a feed | current |
+| [6603](6603-a-fill-arrived-apart.md) | A fill reached the feed late, under a later definition, or without its truncation | current |
+| [6610](6610-a-truncation-arrived-after-its-transaction.md) | A truncation arrived after the rest of its transaction | current |
+| [6611](6611-a-write-had-a-later-schema-or-label.md) | A write arrived under its schema's later name, or with a later label | current |
+| [6612](6612-a-recurring-row-stopped-a-subscriber.md) | A row that recurred within a statement stopped a subscriber | current |
+| [6613](6613-a-first-copy-missed-a-new-column.md) | A first copy missed a new column's values | current |
+| [6614](6614-a-subscription-left-out-a-table.md) | A subscription silently left out a table | current |
+| [6615](6615-a-cancelled-publication-had-changed.md) | A cancelled change of a publication had taken effect | current |
+| [6616](6616-a-slot-outlived-its-database.md) | A slot outlived its database | current |
+| [6617](6617-a-copy-of-the-past-stopped-a-subscriber.md) | `copy_as_of` stopped a subscriber of all tables | current |
+| [6620](6620-a-unique-value-passes-between-parts.md) | A unique value that passes between the parts of a feed can stop a subscriber | current |
 
 ## Backups, restores and undo
 
@@ -1235,6 +1245,17 @@ This page is generated. [README.md](README.md) says how.
 | [1900](1900-keep-the-layout-and-put-memory-in-front.md) | Keep the store's layout: the newest versions go in memory, and history goes in bulk | current |
 | [1902](1902-sweep-garbage-in-key-order.md) | Sweep garbage in key order, paid for by the writes, and compact where it pays | current |
 | [4940](4940-spill-into-new-indexes.md) | Fill an empty table of any size by spilling into new, private indexes | current |
+| [6600](6600-size-changes-no-answer.md) | A fill acts as the small statement would, or gets 54000 | current |
+
+### Bugs that independent checks found
+
+| Entry | Title | Status |
+|--:|---|---|
+| [6601](6601-a-second-fill-replaced-rows.md) | A second fill replaced the first one's rows | current |
+| [6602](6602-a-fill-checked-a-deferred-key.md) | A fill checked a deferred foreign key in the middle of its statement | current |
+| [6604](6604-a-fill-got-40001-without-a-rival.md) | A fill got 40001 without a rival, and gave it to others | current |
+| [6605](6605-an-insert-failed-a-backup.md) | A plain insert failed a backup | current |
+| [6606](6606-empty-tables-refused-ordinary-loads.md) | Empty tables refused ordinary loads | current |
 
 ## The network
 
