@@ -52,6 +52,7 @@ This page is generated. [README.md](README.md) says how.
 | [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | Transactions, isolation and locks |
 | [1750](1750-table-locks-on-a-fast-path.md) | Table locks: a fast path in memory, a record in etcd, and the schema lease as the fence | Transactions, isolation and locks |
 | [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | Transactions, isolation and locks |
+| [6100](6100-a-bulk-job-keeps-a-footprint.md) | A bulk job keeps a footprint, and has its statement's result or fails | Transactions, isolation and locks |
 | [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | Foreign keys and constraints |
 | [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | Foreign keys and constraints |
 | [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | Hot rows and skew |
@@ -270,6 +271,13 @@ This page is generated. [README.md](README.md) says how.
 | [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
 | [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | current. It changes [1980](1980-idle-priority-with-a-yield.md) |
 | [4784](4784-more-timer-slack.md) | A node's timer slack is 1.5 ms | current. It changes [91](091-wake-fewer-threads.md) and [1941](1941-the-path-from-socket-to-shard.md) |
+| [6120](6120-a-job-delays-only-itself.md) | A job delays only itself | current |
+
+### Bugs that independent checks found
+
+| Entry | Title | Status |
+|--:|---|---|
+| [6121](6121-a-slow-bulk-job-stopped-all-writes.md) | A slow bulk job stopped all writes | current |
 
 ## Migrations and DDL in blocks
 
@@ -518,6 +526,8 @@ This page is generated. [README.md](README.md) says how.
 | [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | current |
 | [6001](6001-bound-the-calls-of-an-advisory-lock.md) | A request for an advisory lock takes a bounded number of calls | current |
 | [6005](6005-one-rule-of-who-blocks-whom.md) | One rule says who blocks whom among advisory locks | current |
+| [6100](6100-a-bulk-job-keeps-a-footprint.md) | A bulk job keeps a footprint, and has its statement's result or fails | current |
+| [6110](6110-a-called-job-begins-with-the-commit.md) | A job that a function asks for begins with the commit | current |
 
 ### Bugs that independent checks found
 
@@ -576,6 +586,18 @@ This page is generated. [README.md](README.md) says how.
 | [6006](6006-an-upgrade-was-taken-for-a-deadlock.md) | An upgrade of an advisory lock was taken for a deadlock | current |
 | [6007](6007-the-order-of-a-queue-gave-a-deadlock.md) | The order of an advisory queue gave a deadlock | current |
 | [6008](6008-a-lost-advisory-lock-fenced-no-write-to-etcd.md) | A lost advisory lock fenced no write to etcd | current |
+| [6101](6101-a-bulk-job-saw-its-own-cascade.md) | A bulk job saw its own cascade | current |
+| [6102](6102-a-bulk-job-changed-its-meaning.md) | A bulk job changed its meaning after DDL | current |
+| [6103](6103-a-bulk-job-fired-statement-triggers-for-each-batch.md) | A bulk job fired statement triggers for each batch | current |
+| [6104](6104-a-bulk-job-read-its-whole-list-for-each-batch.md) | A bulk job read its whole list for each batch | current |
+| [6105](6105-a-bulk-jobs-tasks-fought-over-a-counter.md) | A bulk job's tasks fought over a counter | current |
+| [6106](6106-the-console-hid-what-a-job-had-changed.md) | The console hid what a bulk job had changed | current |
+| [6111](6111-a-refused-statement-ran-its-bulk-job.md) | A refused statement ran its bulk job | current |
+| [6112](6112-a-cancelled-statement-left-its-bulk-job-running.md) | A cancelled statement left its bulk job running | current |
+| [6122](6122-a-handler-took-the-end-of-a-turn.md) | A trigger's handler took the end of a job's turn for an error | current |
+| [6123](6123-a-full-disk-stopped-a-bulk-delete.md) | A full disk stopped a bulk DELETE | current |
+| [6124](6124-expired-rows-stayed-for-good.md) | Expired rows stayed for good | current |
+| [6125](6125-a-bulk-job-retried-one-row-for-ever.md) | A bulk job retried one row for ever | current |
 
 ## Foreign keys and constraints
 
