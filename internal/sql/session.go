@@ -55,6 +55,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	if s.settings, err = e.startingSettings(login, params); err != nil {
 		return nil, err
 	}
+	s.settings.FollowRole(s.isSuperuser)
 	s.notices = notifier{client, &s.settings}
 	s.memory = preparedMemory{e.preparedQuota.Account(preparedAllowance), e.preparedQuota}
 	s.statements = statementSet{byName: map[string]*Statement{}, memory: &s.memory}
@@ -165,7 +166,7 @@ func (s *Session) Sync(ctx context.Context) (err error) {
 	ctx, timer := s.startTimer(ctx)
 	defer timer.stop()
 	if s.block.kind == explicit {
-		return s.openBound(ctx, nil)
+		return s.beforeAnswer(ctx)
 	}
 	s.block.period++
 	return s.block.endImplicit(ctx)
