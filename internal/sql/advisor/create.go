@@ -272,16 +272,18 @@ func (a *advisor) caveat(c *candidate, d design) string {
 func (a *advisor) creation(c *candidate, earlier []Advice) Advice {
 	t := a.Planner.Schema.TableByID(c.table)
 	if c.invisible != nil {
-		return Advice{Table: t, Index: c.invisible, Statement: a.about(t, "ALTER INDEX ", c.invisible.Name) + " SET (visible = true)"}
+		return Advice{Table: t, Index: c.invisible, Statement: a.about(t, "ALTER INDEX ", c.invisible.Name, " SET (visible = true)")}
 	}
 	named := t.Clone()
 	for _, advice := range earlier {
-		named.Indexes = append(named.Indexes, advice.Index)
+		if advice.Table.Namespace == t.Namespace {
+			named.Indexes = append(named.Indexes, advice.Index)
+		}
 	}
 	named.Indexes = append(named.Indexes, &catalog.Index{Keys: c.index.Keys, Local: c.index.Local})
 	a.Planner.Schema.NameIndexes(named)
 	index := named.Indexes[len(named.Indexes)-1]
-	statement := a.about(t, a.extensionsFor(t, index)+"CREATE INDEX "+expr.QuoteIdentifier(index.Name)+" ON ", t.Name) + " " + index.ShortDefinition(t)
+	statement := a.about(t, a.extensionsFor(t, index)+"CREATE INDEX "+expr.QuoteIdentifier(index.Name)+" ON ", t.Name, " "+index.ShortDefinition(t))
 	return Advice{Table: t, Index: index, Sampled: c.sampled, Statement: statement}
 }
 

@@ -116,6 +116,7 @@ type Options struct {
 	Path                                    catalog.Path
 	ForwardReferences                       bool // a dump is being loaded: a view's literal may name what does not exist yet
 	ImpliedExtensions                       bool // every extension counts as created, as it did before wire.V7
+	NoDefaultPrivileges                     bool // a backup is being restored: new objects get only the privileges that it has
 	Styles                                  datum.Styles
 	Encoding                                *charset.Charset // the client's, and so that of a COPY
 	Zone                                    *time.Location
@@ -160,6 +161,7 @@ type planner struct {
 	root          logical.Node
 	tested        map[int]bool // see isTested
 	hasWith       bool
+	setsSettings  bool // see logical.Description.Sets
 	keepsSettings bool // the statement calls nothing that could change one
 
 	outer    map[int]int // the parameter of each column that comes from outside the node being planned
@@ -320,7 +322,9 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	described := logical.Describe(result.Node)
 	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, p.plan.NeedsTime || described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
 	p.keepsSettings, p.plan.MayShowSnapshot = !described.MaySet, described.ShowsSnapshot
+	p.setsSettings = described.Sets
 	for _, sub := range builder.Subqueries {
+		p.setsSettings = p.setsSettings || sub.Changes && logical.Describe(sub.Node).Sets
 		p.plan.MayShowSnapshot = p.plan.MayShowSnapshot || sub.NeedsTime
 		p.plan.DrawsOnce = p.plan.DrawsOnce || sub.HasEffects && len(sub.Free) == 0 && logical.IsUnsteady(sub.Node, builder.Subqueries)
 		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
