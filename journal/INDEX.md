@@ -164,6 +164,7 @@ This page is generated. [README.md](README.md) says how.
 | [4785](4785-what-is-left-of-p4-for-an-index-change.md) | The exceptions to P4 that an index change still has, and a way out of each | open. This is reasoning from [1033](1033-what-a-schema-change-waits-for.md), [2762](2762-a-write-leaves-a-doubt.md) and [2763](2763-start-again-as-often-as-it-must.md). No code was tried |
 | [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 | [6012](6012-an-absent-key-counts-only-in-a-live-index.md) | An absent key counts only in an index that still gets writes | current |
+| [6803](6803-a-committed-duplicate-may-fail-a-build.md) | A duplicate that was committed during a unique build may fail it | current |
 
 ### Bugs that independent checks found
 
@@ -297,6 +298,9 @@ This page is generated. [README.md](README.md) says how.
 | [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
 | [4831](4831-a-key-for-an-empty-table.md) | An empty table gets its primary key without a job | current. It adds to [4820](4820-the-fixed-cost-of-a-schema-change.md) |
 | [4981](4981-generated-columns.md) | Stored generated columns | current |
+| [6200](6200-list-what-is-harmless.md) | Compare definitions by listing what is harmless | current |
+| [6201](6201-rows-and-ddl-in-either-order.md) | A block's rows and its DDL act together, in either order | current |
+| [6210](6210-a-backfill-shuts-out-older-writers.md) | A backfill shuts out the writers from before its ALTER TABLE | current |
 
 ### Bugs that independent checks found
 
@@ -435,6 +439,14 @@ This page is generated. [README.md](README.md) says how.
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
 | [6015](6015-an-upsert-judged-a-row-from-before-a-rewrite.md) | An upsert judged a row from before a rewrite | current |
+| [6202](6202-an-old-ttl-deleted-a-blocks-rows.md) | An old ttl deleted a block's rows | current |
+| [6203](6203-a-dropped-cascade-deleted-a-blocks-rows.md) | A dropped cascade deleted a block's rows | current |
+| [6204](6204-a-waiting-writer-missed-a-trigger.md) | A waiting writer missed a block's trigger | current |
+| [6205](6205-a-restore-had-half-a-block.md) | A restore had a block's rows without its DDL | current |
+| [6211](6211-a-backfill-missed-an-open-transaction.md) | A backfill missed the row of an open transaction | current |
+| [6212](6212-a-later-cascade-ran-for-an-open-deletion.md) | A later cascade ran for an open deletion | current |
+| [6220](6220-a-panic-after-the-commit-point.md) | A panic after the commit point reported a failed block | current |
+| [6221](6221-a-complete-copy-reported-an-error.md) | A batched COPY reported an error after its last commit | current |
 
 ## Time
 
@@ -604,6 +616,7 @@ This page is generated. [README.md](README.md) says how.
 | [6125](6125-a-bulk-job-retried-one-row-for-ever.md) | A bulk job retried one row for ever | current |
 | [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
 | [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
+| [6802](6802-a-late-request-confirmed-a-lost-lock.md) | A late copy of a request confirmed a lost lock | current |
 
 ## Foreign keys and constraints
 
@@ -635,6 +648,7 @@ This page is generated. [README.md](README.md) says how.
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
 | [6014](6014-a-child-missed-its-parent-across-a-reindex.md) | A child missed its parent across a `REINDEX` | current |
+| [6213](6213-a-replaced-key-ran-no-action.md) | A foreign key that was replaced during a statement ran no action | current |
 
 ## Hot rows and skew
 
@@ -735,6 +749,9 @@ This page is generated. [README.md](README.md) says how.
 | [3643](3643-a-day-of-the-year-after-a-time.md) | A day of the year was read after a time | superseded by [4400](4400-dates-follow-postgresqls-rules.md) |
 | [3663](3663-two-more-corners-of-trigrams.md) | Two more corners of trigrams | current |
 | [3672](3672-three-needless-or-misleading-errors.md) | Three needless or misleading errors | superseded in part by [4350](4350-ddl-compares-what-a-text-means.md) and [4351](4351-a-row-has-the-type-of-its-fields-table.md). The backup's message is still open |
+| [6706](6706-a-rows-literal-exchanged-day-and-month.md) | A row's literal exchanged day and month | current |
+| [6708](6708-listed-differences-gave-other-values.md) | Differences that the manual listed gave other values | current |
+| [6711](6711-an-upsert-ignored-its-argument.md) | An upsert's argument could not name a partial index | current |
 
 ## Views, sequences and catalogs
 
@@ -750,6 +767,7 @@ This page is generated. [README.md](README.md) says how.
 | [2220](2220-schemas-and-databases-are-records.md) | Schemas and databases are records of the catalog | current |
 | [4251](4251-sequences-have-privileges.md) | Sequences have privileges, and are found only on the path | current |
 | [4350](4350-ddl-compares-what-a-text-means.md) | DDL compares what a stored text means before and after | current |
+| [6700](6700-a-name-carries-its-database.md) | Whatever names an object or a statement carries its database | current |
 
 ### Bugs that independent checks found
 
@@ -787,6 +805,10 @@ This page is generated. [README.md](README.md) says how.
 | [3509](3509-what-a-check-of-the-last-mends-found.md) | What a check of 3551, 3660, 3670 and 3671 found | current. Open |
 | [3600](3600-a-new-column-broke-a-subquerys-row.md) | A new column broke a view that passes a subquery's row | superseded by [4351](4351-a-row-has-the-type-of-its-fields-table.md) |
 | [3671](3671-a-dropped-column-shifted-a-views-row.md) | A dropped column shifted a view's row | superseded by [4350](4350-ddl-compares-what-a-text-means.md) |
+| [6701](6701-pasted-advice-dropped-a-namesake.md) | Pasted advice dropped another database's index | current |
+| [6702](6702-statistics-mixed-databases.md) | Statistics and locks named the wrong database | current |
+| [6703](6703-a-new-index-counted-as-unused.md) | An index that came with its table had no grace | current |
+| [6704](6704-one-tables-statistics-sampled-all.md) | One table's statistics sampled every table | current |
 
 ## Functions and triggers
 
@@ -802,6 +824,7 @@ This page is generated. [README.md](README.md) says how.
 | [4301](4301-a-database-has-the-extensions-made-in-it.md) | A database has the extensions that were made in it | current |
 | [4351](4351-a-row-has-the-type-of-its-fields-table.md) | A row has the type of the table that its fields come from | current |
 | [4741](4741-a-function-that-only-computes.md) | A volatile function that only computes keeps a write's batches | current |
+| [6707](6707-after-triggers-fire-among-the-actions.md) | AFTER triggers fire among the foreign keys' actions | current |
 
 ### Bugs that independent checks found
 
@@ -861,6 +884,7 @@ This page is generated. [README.md](README.md) says how.
 | [4540](4540-a-check-of-order-rows-and-dates.md) | An independent check of the order of work, row types and dates | current |
 | [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
 | [6000](6000-a-newer-postgresql-refuses-more.md) | A newer PostgreSQL refuses more changes, and a test took that for an answer | current |
+| [6705](6705-a-row-could-not-be-told-from-null.md) | `OLD IS DISTINCT FROM NULL` was a syntax error | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -909,6 +933,8 @@ This page is generated. [README.md](README.md) says how.
 | [6010](6010-a-failed-discard-all-leaked-a-session.md) | A failed `DISCARD ALL` gave a session to the next client | current |
 | [6016](6016-a-bound-write-followed-a-later-search-path.md) | A bound write followed a later `search_path` | current |
 | [6306](6306-notifications-came-out-of-order.md) | Notifications came in another order than their commits | current |
+| [6709](6709-a-listener-missed-a-notification.md) | A listener in another encoding missed a notification | current |
+| [6710](6710-a-write-in-another-encoding-was-not-retried.md) | A lone write in another encoding was not run again | current |
 
 ## The change feed
 
@@ -968,6 +994,8 @@ This page is generated. [README.md](README.md) says how.
 | [4983](4983-a-chain-outlives-its-oldest-files.md) | A chain outlives its oldest files | current |
 | [5001](5001-one-table-is-restored-in-a-schema-of-its-own.md) | One table is restored in a schema of its own | current |
 | [5002](5002-a-design-for-increments-across-ddl.md) | A design for increments across DDL | current |
+| [6500](6500-go-on-only-when-the-earlier-try-cannot-act.md) | Go on only when the earlier try can no longer act | current |
+| [6510](6510-a-copy-must-read-back-like-its-source.md) | A tool succeeds only when its copy reads back like the source | current |
 
 ### Bugs that independent checks found
 
@@ -1060,6 +1088,19 @@ This page is generated. [README.md](README.md) says how.
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [4520](4520-a-check-of-restores-and-upgrades.md) | A check of restores, undo and the upgrade from format 6 | current |
+| [6501](6501-a-paused-node-undid-a-finished-restore.md) | A paused node brought deleted rows back, and set a sequence back, after a restore | current |
+| [6502](6502-overlapping-runs-spoiled-a-chain-in-a-bucket.md) | Overlapping runs spoiled a chain in a bucket | current |
+| [6503](6503-a-removed-old-node-wrote-under-the-new-format.md) | A removed node of the old release wrote under the new format | current |
+| [6504](6504-a-restore-did-not-say-how-to-resume.md) | A restore did not say how to go on after a new increment | current |
+| [6511](6511-a-dump-and-its-ttl.md) | A dump with a ttl lost rows here, and its table in PostgreSQL | current |
+| [6512](6512-a-users-dump-silently-lacked-a-table.md) | A user's dump silently lacked a table | current |
+| [6513](6513-an-import-succeeded-with-another-schema.md) | An import succeeded with another schema than its source's | current |
+| [6514](6514-an-import-compared-the-wrong-text.md) | An import did not compare generated columns, and never ended with large floats | current |
+| [6515](6515-a-restore-gave-default-privileges.md) | A restore gave default privileges, and took REPLICATION away | current |
+| [6516](6516-the-tools-ran-a-users-overload.md) | import and restore ran a user's overload as the superuser | current |
+| [6517](6517-an-import-and-newer-sources.md) | An import broke the writes of PostgreSQL 18, and its check missed MERGE | current |
+| [6518](6518-one-profiles-keys-went-to-anothers-store.md) | One profile's keys went to another profile's store | current |
+| [6519](6519-a-spinning-sequence-is-restored-late.md) | A sequence that spins is restored in its next lap | current |
 
 ## Raft and its log
 
@@ -1228,6 +1269,7 @@ This page is generated. [README.md](README.md) says how.
 | [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
 | [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
 | [1770](1770-found-a-cluster-only-on-request.md) | A cluster is founded only on request | current |
+| [6800](6800-the-time-quorum-notarizes-etcd.md) | The time quorum notarizes the operator's etcd | current |
 
 ### Bugs that independent checks found
 
@@ -1256,10 +1298,11 @@ This page is generated. [README.md](README.md) says how.
 | [2435](2435-a-second-cluster-joined-the-first.md) | The founders of a second cluster joined the first | current |
 | [2436](2436-a-copied-address-restarted-a-sound-node.md) | A copied --advertise restarted a sound node | current |
 | [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
-| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
+| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current, but its proof is wrong: see [6800](6800-the-time-quorum-notarizes-etcd.md) |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
-| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | current |
+| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | superseded by [6800](6800-the-time-quorum-notarizes-etcd.md), whose mark covers every write |
+| [6801](6801-one-node-alone-remembered-ddl.md) | One node alone remembered confirmed DDL | current |
 
 ## The storage engine and bulk loads
 
@@ -1479,6 +1522,7 @@ This page is generated. [README.md](README.md) says how.
 | [6414](6414-a-cursor-read-on-after-a-revoke.md) | A cursor read on after a REVOKE | current |
 | [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
 | [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
+| [6804](6804-the-image-and-the-unit.md) | The image had no root certificates, and the unit stopped with its worker | current |
 
 ## Fault tests and the checker
 
