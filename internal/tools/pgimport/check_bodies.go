@@ -36,8 +36,18 @@ func (c *check) checkBodies(ctx context.Context) {
 	}
 }
 
+func isProcedural(routine string) bool {
+	parsed, err := pg.Parse(routine)
+	return err == nil && slices.ContainsFunc(parsed.Stmts[0].Stmt.GetCreateFunctionStmt().GetOptions(), func(option *pg.Node) bool {
+		return option.GetDefElem().GetDefname() == "language" && option.GetDefElem().GetArg().GetString_().GetSval() == "plpgsql"
+	})
+}
+
 // queriesOf returns the statements and the expressions in a routine of PL/pgSQL, which are read only when they run.
 func queriesOf(routine string) (queries []string) {
+	if !isProcedural(routine) { // the parser would end the process if it found no body in quotes
+		return nil
+	}
 	const statementMode, expressionMode = 0.0, 2.0 // PostgreSQL's RawParseMode
 	var visit func(node any)
 	visit = func(node any) {
