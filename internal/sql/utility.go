@@ -277,7 +277,15 @@ func (s *Session) discard(ctx context.Context, p *Portal, what pg.DiscardMode, a
 	case s.block.kind == explicit:
 		return "", pgerr.New(pgerr.ActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
+	if s.block.statements == 1 && s.block.txn == nil { // as in PostgreSQL it commits at once, so that no later error undoes it
+		p.last, alone = true, true
+	}
 	s.block.discards = s.client.Terminate
+	defer func() {
+		if err == nil && !p.last {
+			s.block.discards = nil
+		}
+	}()
 	s.portals.closeAllBut(p)
 	s.statements.closeAll()
 	s.settings.ResetAll()

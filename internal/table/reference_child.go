@@ -75,8 +75,8 @@ func (c *parentCheck) flush(ctx context.Context) error {
 		}
 		found, err = c.find(ctx)
 	}
-	if err == nil && slices.ContainsFunc(found, isMissing) {
-		if checked, err := c.checkInSuccessor(ctx); checked || err != nil {
+	if misses := slices.ContainsFunc(found, isMissing); err == nil && (misses || !c.fk.index.Primary) {
+		if checked, err := c.checkInSuccessor(ctx, misses); checked || err != nil {
 			c.values, c.keys, c.listed = nil, nil, nil
 			return err
 		}

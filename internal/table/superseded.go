@@ -75,16 +75,19 @@ func (s *Statement) requireFreeInSuccessors(ctx context.Context, free []uniqueKe
 	return s.requireFree(ctx, slices.DeleteFunc(again, func(c uniqueKey) bool { return c.index.Primary }))
 }
 
-// checkInSuccessor follows a lookup that has missed a parent. If the index has been replaced, it checks all the values anew.
-func (c *parentCheck) checkInSuccessor(ctx context.Context) (checked bool, _ error) {
+// checkInSuccessor follows a lookup. If the index has been replaced, it checks all the values anew. After a rewrite it
+// fails only if the lookup misses a parent, since the transaction can follow the rows that it has locked.
+func (c *parentCheck) checkInSuccessor(ctx context.Context, misses bool) (checked bool, _ error) {
 	t, fk := c.txn, *c.fk
 	schema, err := t.schemaWithout(ctx, fk.index.Index)
 	if schema == nil {
 		return false, err
 	}
 	parent, _ := schema.IndexByID(fk.parent.Primary.ID)
-	if parent == nil {
+	if parent == nil && misses {
 		return false, errCannotFollow(fk.parent.Table)
+	} else if parent == nil {
+		return false, nil
 	}
 	index := parent.KeyOn(fk.ParentColumns)
 	if index == nil { // so the foreign key has gone too

@@ -9,10 +9,13 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
-// The block is on an upgraded node, and the others are on one of the last release.
+// The block is on an upgraded node, and the others are on one of an earlier release.
 func TestABlockLosesNoWriteDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: testcluster.LastRelease})
+	eachRelease(t, []string{testcluster.FormatSix, testcluster.LastRelease}, expectNoWriteLostBeside)
+}
+
+func expectNoWriteLostBeside(t *testing.T, release string) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Release: release})
 	c.Node(1).Upgrade()
 	c.Node(1).Restart()
 	c.Node(1).AwaitServing()

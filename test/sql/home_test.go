@@ -47,6 +47,13 @@ func TestDiscardAllResetsASessionOrEndsIt(t *testing.T) {
 	}
 
 	conn.Do(leave)
+	conn.Fails(pgerr.DivisionByZero, "DISCARD ALL; SELECT 1 / 0")
+	if got := conn.Text("SELECT to_regclass('report') IS NULL, current_setting('app.tenant') = ''"); got != "t|t" {
+		t.Errorf("after an error that follows DISCARD ALL: %s", got)
+	}
+	conn.Fails(pgerr.DivisionByZero, "SELECT; DISCARD ALL; SELECT 1 / 0")
+
+	conn.Do(leave)
 	n.Point("sql.committing-ddl").Hold()
 	discarded := conn.Go("DISCARD ALL")
 	n.Point("sql.committing-ddl").AwaitHeld()

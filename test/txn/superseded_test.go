@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -35,6 +37,8 @@ func TestACheckLooksAgainIfItsIndexWasReplaced(t *testing.T) {
 			[]string{"REINDEX TABLE t", "DROP INDEX by_code"}, "", "SELECT count(*) FROM t", "2"},
 		{child, "INSERT INTO t VALUES (7, 7)", "INSERT INTO child VALUES (7)", []string{"REINDEX TABLE t", rewrite}, "", "TABLE child", "7"},
 		{child, "INSERT INTO t VALUES (7, 7)", "SELECT; INSERT INTO child VALUES (7)", []string{"REINDEX TABLE t"}, "", "TABLE child", "7"},
+		{"CREATE TABLE child (code int REFERENCES t (code))", "DELETE FROM t", "INSERT INTO child VALUES (1); DELETE FROM child",
+			[]string{"REINDEX TABLE t"}, pgerr.ForeignKeyViolation, "SELECT count(*) FROM t", "0"},
 		{"", "UPDATE t SET n = NULL", upsert, []string{rewrite}, "", "SELECT n::int FROM t", "5"},
 		{guard, "UPDATE t SET n = 10", "UPDATE t SET n = n - 5", []string{rewrite}, "", "SELECT n::int FROM t", "5"},
 		{"", "UPDATE t SET code = 5", "INSERT INTO t VALUES (7, 1)", []string{"REINDEX TABLE t", replace}, "", "SELECT count(*) FROM t", "2"},
@@ -59,4 +63,43 @@ func TestACheckLooksAgainIfItsIndexWasReplaced(t *testing.T) {
 			}
 		}
 	}
+}
+
+// waitAcross has a block's statement wait for a rival, which commits after some changes. It returns the outcomes of
+// that statement and of the block's COMMIT.
+func waitAcross(t *testing.T, rivals, statement string, changes ...string) (ofStatement, ofCommit error) {
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	admin, rival, waiter := node.Connect(), node.Connect(), node.Connect()
+	admin.Do("CREATE TABLE t (id int PRIMARY KEY, code int, n int); CREATE UNIQUE INDEX by_code ON t (code); INSERT INTO t VALUES (1, 1, 0)")
+	rival.Do("BEGIN; " + rivals)
+	waiter.Do("BEGIN")
+	outcome := waiter.Go(statement)
+	awaitLockWaiter(t, admin)
+	for _, change := range changes {
+		admin.Do(change)
+	}
+	rival.Do("COMMIT")
+	ofStatement = <-outcome
+	return ofStatement, waiter.Try("COMMIT")
+}
+
+func TestKnownBugADuplicatePassesItsStatementAcrossAReindexAndARewrite(t *testing.T) {
+	t.Parallel()
+	ofStatement, ofCommit := waitAcross(t, "INSERT INTO t VALUES (7, 7)", "INSERT INTO t VALUES (8, 7)", "REINDEX INDEX by_code", "ALTER TABLE t ALTER n TYPE text")
+	var bug error
+	if ofStatement == nil && ofCommit == nil {
+		t.Fatal("the duplicate has committed")
+	} else if ofStatement == nil {
+		bug = errors.New("only the COMMIT has refused the duplicate")
+	}
+	knownbug.Expect(t, bug)
+}
+
+func TestKnownBugAFreedValueFailsItsCommitAcrossANewIndex(t *testing.T) {
+	t.Parallel()
+	ofStatement, ofCommit := waitAcross(t, "DELETE FROM t", "INSERT INTO t VALUES (8, 1)", "CREATE UNIQUE INDEX next ON t (code)", "DROP INDEX by_code")
+	if ofStatement != nil || ofCommit != nil && testcluster.Code(ofCommit) != pgerr.SerializationFailure {
+		t.Fatal(ofStatement, ofCommit)
+	}
+	knownbug.Expect(t, ofCommit)
 }

@@ -253,6 +253,8 @@ func (a *attempt) wait(ctx context.Context, request Request, upgrades bool, has 
 	if request.Mode == Shared && has != (stake{}) {
 		checkOrder = time.After(deadlockTimeout)
 	}
+	// A node from before wire.V8 may not see whom an upgrade waits for, and so misses a cycle that its own session closes.
+	mayBeMissed, isOverdue := upgrades && a.version() < wire.V8, false
 	rows := rowDeadlockFinder{service: a.Service, pid: a.own.pid, last: survey{ended: time.Now()}}
 	for {
 		select {
@@ -267,8 +269,10 @@ func (a *attempt) wait(ctx context.Context, request Request, upgrades bool, has 
 			waits, err := a.recentWaits(ctx)
 			if err != nil {
 				checkLocks = time.After(pollInterval)
-			} else if closesCycle(waits, a.own.pid) {
+			} else if closesCycle(waits, a.own.pid, isOverdue) {
 				return ErrDeadlock
+			} else if mayBeMissed {
+				checkLocks, isOverdue = time.After(2*deadlockTimeout), true
 			}
 		case <-checkRows:
 			if rows.isDeadlocked(ctx) {

@@ -188,12 +188,31 @@ func TestAnUpgradeWaitsForALaterSharerWithoutADeadlock(t *testing.T) {
 	c.lock(second, 1, Shared)
 	upgraded := c.wait(t.Context(), first, 1, Exclusive)
 	waits, err := c.nodes[0].recentWaits(t.Context())
-	if _, waiting := waits[second.pid]; err != nil || waiting || closesCycle(waits, first.pid) {
+	if _, waiting := waits[second.pid]; err != nil || waiting || closesCycle(waits, first.pid, true) {
 		t.Errorf("the waits are %v, and %v", waits, err)
 	}
 	second.UnlockAll()
 	if err := <-upgraded; err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The other upgrade is written as a node of format 7 would, and its session never looks for the deadlock.
+func TestAnUpgradeEndsADeadlockThatAnOlderNodeMisses(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	c.nodes[0].version = func() wire.Version { return wire.V7 }
+	first, _ := c.session(0)
+	second, _ := c.session(1)
+	c.lock(first, 1, Shared)
+	c.lock(second, 1, Shared)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	upgraded := c.wait(ctx, first, 1, Exclusive)
+	if _, err := c.nodes[1].kv.Put(ctx, second.holds[Key{Value: 1}].key, string(upgradeClaim)); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-upgraded; err != ErrDeadlock {
+		t.Errorf("the first upgrade gave %v", err)
 	}
 }
 

@@ -95,14 +95,14 @@ func (s *Service) recentWaits(ctx context.Context) (map[activity.PID]Entry, erro
 }
 
 // closesCycle reports whether a session's wait is the latest in a cycle of waits. Of the sessions in
-// a deadlock only that one gives up.
-func closesCycle(waits map[activity.PID]Entry, pid activity.PID) bool {
+// a deadlock only that one gives up. With anyPlace it need not be the latest.
+func closesCycle(waits map[activity.PID]Entry, pid activity.PID, anyPlace bool) bool {
 	own, seen := waits[pid], map[activity.PID]bool{}
 	for next := slices.Clone(own.Blockers); len(next) > 0; next = next[1:] {
 		if next[0] == pid {
 			return true
 		}
-		if wait := waits[next[0]]; !seen[next[0]] && wait.since < own.since {
+		if wait := waits[next[0]]; !seen[next[0]] && (anyPlace || wait.since < own.since) {
 			seen[next[0]], next = true, append(next, wait.Blockers...)
 		}
 	}

@@ -19,7 +19,8 @@ func TestAnUpgradeWaitsForASharerBehindAnotherDatabasesRequest(t *testing.T) {
 	}
 	upgrade, _ := q.upgradeOf(q[0])
 	q[0] = q[0].claiming(upgrade)
-	if got := slices.Collect(q.blockers(0)); !slices.Contains(got, &q[3]) {
+	// No request proves that the sharer of the other database waits, so the upgrade passes nobody.
+	if got := slices.Collect(q.blockers(0)); !slices.Equal(got, []*record{&q[1], &q[2], &q[3]}) {
 		t.Errorf("the upgrade waits for %v", got)
 	}
 }
@@ -90,15 +91,27 @@ func (w *walk) check() error {
 	if len(w.q) > 0 && len(w.held) == 0 {
 		return fmt.Errorf("all wait, and nobody has the lock")
 	}
-	return w.checkNearestBlockers()
+	return checkShortForms(w.q)
 }
 
-func (w *walk) checkNearestBlockers() error {
+// checkShortForms compares the two short forms of each record's blockers with the full one.
+func checkShortForms(q queue) error {
+	for position := range q {
+		var oldest *record
+		for blocker := range q.blockers(position) {
+			if oldest == nil || blocker.created < oldest.created {
+				oldest = blocker
+			}
+		}
+		if first := q.firstBlocker(position); first != oldest {
+			return fmt.Errorf("the first blocker of %d is %v", position, first)
+		}
+	}
 	nearest := map[activity.PID][]activity.PID{}
-	for _, entry := range w.q.entries(true, true) {
+	for _, entry := range q.entries(true, true) {
 		nearest[entry.PID] = entry.Blockers
 	}
-	for _, entry := range w.q.entries(false, true) {
+	for _, entry := range q.entries(false, true) {
 		reached := slices.Clone(nearest[entry.PID])
 		for i := 0; i < len(reached); i++ {
 			for _, next := range nearest[reached[i]] {
@@ -127,5 +140,22 @@ func TestRandomQueuesGrantAsALockTableWould(t *testing.T) {
 	}
 	if len(seen) < 100 { // each upgrade that has gone ahead has a claim of its own
 		t.Errorf("the walk has met only the claims %v", seen)
+	}
+}
+
+// These queues also have the claim of an older node's upgrade, and states that no walk reaches.
+func TestTheNearestBlockersLeadToAllOthers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	claims := []claim{sharedClaim, exclusiveClaim, upgradeClaim, lastUpgradeClaim, heldClaim}
+	for range 5000 {
+		q := make(queue, 1+random.IntN(7))
+		for i := range q {
+			r := record{key: fmt.Sprint(i), pid: activity.PID(i), created: int64(i), changed: int64(i) + random.Int64N(7)}
+			r.lock.Database = catalog.TableID(random.IntN(3))
+			q[i] = r.claiming(claims[random.IntN(len(claims))])
+		}
+		if err := checkShortForms(q); err != nil {
+			t.Fatalf("%v, in %+v", err, q)
+		}
 	}
 }
