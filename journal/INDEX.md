@@ -1591,6 +1591,7 @@ This page is generated. [README.md](README.md) says how.
 | [5030](5030-a-check-of-every-changed-fault-test.md) | A check of every fault test that has changed since `e213b35d` | current |
 | [5031](5031-the-last-fault-check-of-the-redesigns.md) | The last fault check of the redesigns | current |
 | [5032](5032-the-full-ci-and-the-old-reproductions.md) | The full CI, the reproductions of earlier bugs, and the stress cases | current |
+| [6090](6090-a-check-of-the-tests-changed-for-format-8.md) | A check of the tests that have changed since `6a23687c` | current |
 
 ### Bugs that independent checks found
 
