@@ -7,4 +7,4 @@ An independent check followed PostgreSQL 18. That release refuses to update a pu
 
 The same check saw that a source's `transaction_timeout` ended an import, that a virtual generated column gave a bare syntax error, and that `--check` passed a trigger with `MERGE`, since `pg_dump` has bodies taken unread. The import now lifts that timeout, names such columns, and has `--check` plan the statements in each routine's body. To make the routine again with `check_function_bodies` on was not enough, as that reads only the outline of PL/pgSQL.
 
-CI has only PostgreSQL 15, so the cases of 17 and 18 were run by hand, and have no test. The last has `TestACheckOfAnImportReadsTheBodiesOfRoutines`.
+CI has only PostgreSQL 15, so the cases of 17 and 18 were run outside it, and have no test. The last has `TestACheckOfAnImportReadsTheBodiesOfRoutines`.
