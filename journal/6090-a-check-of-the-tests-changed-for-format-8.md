@@ -4,7 +4,7 @@ Status: current.
 Subject: Fault tests and the checker.
 
 Between them, two independent checks read each change to an existing test from `6a23687c` to `ed45140c`, and `60b152e3`, as in [1600](1600-a-fourth-check-of-changed-tests.md). The verdicts here rest on reading.
-**Five tests had been eased.** Two of those lost format 6, beside which this binary still serves, only because `LastRelease` moved on.
+**Five tests had been eased,** and have since been given their strict forms. Two of those lost format 6, beside which this binary still serves, only because `LastRelease` moved on.
 
 ## Eased
 

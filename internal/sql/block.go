@@ -86,6 +86,7 @@ type blockState struct {
 	before      settings.Snapshot // what a rollback restores
 	savepoints  []savepoint
 	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
+	unvalidated []spilledKey                      // the foreign keys that a spill has left to the commit
 	spills      *change.Spills                    // nil until txn spills: see spill.go
 	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
 	called      []*calledJob                      // see called_jobs.go

@@ -219,6 +219,9 @@ func newIndexes(old, target *catalog.Table) (ids []base.IndexID) {
 func (s spiller) EndSpill(ctx context.Context, id catalog.TableID, checked bool) error {
 	b := &s.block
 	for _, fk := range b.txn.PrivateSchema().TableByID(id).ForeignKeys {
+		if b.txn.Defers(&fk) && !slices.Contains(b.unvalidated, spilledKey{id, fk.ID}) {
+			b.unvalidated = append(b.unvalidated, spilledKey{id, fk.ID})
+		}
 		if checked || b.txn.Defers(&fk) {
 			continue
 		}
@@ -242,10 +245,23 @@ func deferredKeys(txn *table.Txn) (deferred []catalog.Reference) {
 	return deferred
 }
 
-// validateDeferred comes before the commit.
+// A spilledKey is a foreign key of a table that has spilled.
+type spilledKey struct {
+	table catalog.TableID
+	key   base.IndexID
+}
+
+// validateDeferred comes before the commit. It includes the keys that were deferred at a spill, since ALTER CONSTRAINT
+// can have made them immediate without a check.
 func (b *txnBlock) validateDeferred(ctx context.Context) error {
+	keys := slices.Clone(b.unvalidated)
 	for _, r := range deferredKeys(b.txn) {
-		if err := b.validateSpilled(ctx, r.Child.ID, r.ID); err != nil {
+		if !slices.Contains(keys, spilledKey{r.Child.ID, r.ID}) {
+			keys = append(keys, spilledKey{r.Child.ID, r.ID})
+		}
+	}
+	for _, k := range keys {
+		if err := b.validateSpilled(ctx, k.table, k.key); err != nil {
 			return err
 		}
 	}

@@ -17,19 +17,25 @@ import (
 	"ledgerline/internal/tools/testcluster/traffic"
 )
 
-// The old binary is the last release, built from git's history. Stored data of all releases is in test/format.
+// The old binary is each release beside which this one serves, built from git's history. Stored data of all releases is in test/format.
 //
 // One build is begun by the old binary, and stands paused in its backfill until the upgrade is over.
 // Others run throughout, unique ones too, so each mix of binaries builds and drops some.
 func TestAnUpgradeUnderTrafficFailsNothingOnTheOtherNodes(t *testing.T) {
 	t.Parallel()
+	for release, version := range map[string]wire.Version{testcluster.FormatSix: wire.OldestServed, testcluster.LastRelease: wire.Newest - 1} {
+		t.Run(release, func(t *testing.T) { upgradeUnderTraffic(t, release, version) })
+	}
+}
+
+func upgradeUnderTraffic(t *testing.T, release string, founded wire.Version) {
 	const rows = 20_000
 	// With this switch no shard holds an election for half a minute. So requests fail if a node
 	// stops without transferring its leadership, but not because the machine is slow.
 	const noElections = "replica.long-election-timeout"
-	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 8, Release: testcluster.LastRelease, Faults: []string{noElections}})
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 8, Release: release, Faults: []string{noElections}})
 	setup := c.Node(1).Connect()
-	if version := c.Node(1).Version(); version != wire.Newest-1 {
+	if version := c.Node(1).Version(); version != founded {
 		t.Fatalf("the cluster was founded with version %d", version)
 	}
 	traffic.Load(setup, rows)
