@@ -79,6 +79,9 @@ func (s *Statement) requireFreeInSuccessors(ctx context.Context, free []uniqueKe
 // fails only if the lookup misses a parent, since the transaction can follow the rows that it has locked.
 func (c *parentCheck) checkInSuccessor(ctx context.Context, misses bool) (checked bool, _ error) {
 	t, fk := c.txn, *c.fk
+	if fk.Pending { // its index may be yet to become readable, and the key's own job judges the rows
+		return false, nil
+	}
 	schema, err := t.schemaWithout(ctx, fk.index.Index)
 	if schema == nil {
 		return false, err

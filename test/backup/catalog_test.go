@@ -28,7 +28,7 @@ var notCopied = strings.Fields(`
 	Column.Dropped Column.HadNulls Column.Missing Column.Filled Column.LaterDefault Column.DefaultAt Check.NotNull ForeignKey.Losses
 	Sequence.Restart View.Renamed View.Checked Routine.Overloaded Trigger.EnabledAt Scope.Node Installation.Owner
 	Index.Heavy Index.Published Index.ReadableAt Index.Round Index.Losses Index.NewRegexps Index.Sound Index.KeepsDuplicates Index.Machine
-	Index.SinceRevision Index.UntilRevision Index.Origin Index.LockedAs Index.PrecedesPrimary Index.RoutedBy Index.Replaces Index.Hidden
+	Index.SinceRevision Index.UntilRevision Index.Origin Index.LockedAs Index.PrecedesPrimary Index.Precursors Index.RoutedBy Index.Replaces Index.Hidden
 	Index.ForTarget Index.Loaded Index.Asserts`)
 
 // storedCatalog returns the tables and the roles that an etcd has.
