@@ -29,7 +29,7 @@ func TestAViewsColumnMayBeComputedBeforeItIsUsed(t *testing.T) {
 		}
 	}
 	conn.Do("SET my.x = 'old'")
-	if got := conn.Rows("SELECT set_config('my.x', 'new', false), x FROM setting"); got[0] != "new|old" {
+	if got := conn.Rows("SELECT set_config('my.x', 'new', false), x FROM setting"); got[0] != "new|new" { // as in PostgreSQL
 		t.Errorf("beside set_config the view gives %s", got)
 	}
 	if got := conn.Text("TABLE setting"); got != "new" {
