@@ -239,7 +239,11 @@ func deferredKeys(txn *table.Txn) (deferred []catalog.Reference) {
 	}
 	for _, id := range txn.PrivateSchema().Spills() {
 		if t := txn.PrivateSchema().TableByID(id); t != nil {
-			deferred = append(deferred, slices.DeleteFunc(t.References(), func(r catalog.Reference) bool { return !txn.Defers(r.ForeignKey) })...)
+			published := txn.PrivateSchema().Published().TableByID(id)
+			deferred = append(deferred, slices.DeleteFunc(t.References(), func(r catalog.Reference) bool {
+				sparesEarlierRows := r.State == catalog.NotValid && (published == nil || published.ForeignKey(r.ID) == nil)
+				return sparesEarlierRows || !txn.Defers(r.ForeignKey)
+			})...)
 		}
 	}
 	return deferred

@@ -87,6 +87,7 @@ func TestSizeChangesNoAnswer(t *testing.T) {
 		{"BEGIN", parents(1, 20, 1), "SAVEPOINT s", "INSERT INTO parent SELECT g, g, 1, 1" + series(19, 40)},
 		{"BEGIN", parents(1, 20, 1), "UPDATE parent SET n = 1 WHERE id = 1", "INSERT INTO parent SELECT g, g, 1, 1" + series(19, 40)},
 		{"BEGIN", parents(1, 20, 20)},
+		{"BEGIN", parents(1, 20, 20), "ALTER TABLE parent ADD FOREIGN KEY (n) REFERENCES child INITIALLY DEFERRED NOT VALID"},
 		{"BEGIN", "INSERT INTO child SELECT g, 99" + series(1, 20), "ALTER TABLE child ALTER CONSTRAINT child_parent_fkey NOT DEFERRABLE"},
 		{"BEGIN", "INSERT INTO child VALUES (1, 20)", parents(1, 20, 1)},
 		{"BEGIN", parents(30, 30, 30), "INSERT INTO child VALUES (1, 30)", "DELETE FROM parent", parents(11, 30, 11)},
