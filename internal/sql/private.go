@@ -13,7 +13,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/table"
@@ -287,7 +286,6 @@ func (s *privateStatement) fill(ctx context.Context, insert *pg.Node, command st
 	filling := &query{text: q.text, tree: insert, declared: s.portal.target.Parameters, variables: variables}
 	// Neither a user's query nor any function may get the privileges of whoever refreshes the view.
 	if view != nil {
-		filling.needs.Store(access.NeedsOfStored(insert))
 		restore, err := s.confineToOwner(s.schema, view)
 		if err != nil {
 			return "", err

@@ -72,7 +72,11 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	}
 	needs := q.needs.Load()
 	if needs == nil {
-		needs = access.NeedsOf(q.tree)
+		if q.variables != nil && q.variables.Pins.IsStored() {
+			needs = access.NeedsOfStored(q.tree)
+		} else {
+			needs = access.NeedsOf(q.tree)
+		}
 		q.needs.Store(needs)
 	}
 	return s.engine.rules.Check(needs, user, schema, s.settings.Planner)

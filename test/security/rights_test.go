@@ -107,6 +107,15 @@ var rightsScripts = map[string]string{
 		ann: TABLE v => ok
 		ann: REFRESH MATERIALIZED VIEW kept`,
 
+	"a stored text needs no USAGE of its types": `
+		admin: CREATE SCHEMA s; CREATE TYPE s.mood AS ENUM ('ok'); CREATE TABLE t (m s.mood); GRANT INSERT ON t TO ann
+		admin: CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+		admin: CREATE TRIGGER noted BEFORE INSERT ON t FOR EACH ROW WHEN (NEW.m = 'ok'::s.mood) EXECUTE FUNCTION noted()
+		admin: CREATE FUNCTION is_ok(m s.mood) RETURNS bool RETURN m = 'ok'::s.mood
+		ann: INSERT INTO t VALUES ('ok')
+		ann: SELECT is_ok('ok') => t
+		ann: SELECT 'ok'::s.mood => 42501`,
+
 	"WITH reads no target": `
 		admin: CREATE TABLE t (n int); CREATE TABLE source AS SELECT 1 AS n; GRANT INSERT, DELETE ON t TO ann; GRANT SELECT ON source TO ann
 		ann: WITH w AS (SELECT n FROM source) INSERT INTO t SELECT n FROM w

@@ -77,7 +77,7 @@ func NeedsOf(statement *pg.Node) *Needs {
 	return n
 }
 
-// NeedsOfStored is NeedsOf for the query of a materialized view, whose owner needs no USAGE of the schemas that it names.
+// NeedsOfStored is NeedsOf for a stored text, such as a materialized view's query. Whoever runs it needs no USAGE of the schemas that it names.
 func NeedsOfStored(statement *pg.Node) *Needs {
 	n := NeedsOf(statement)
 	n.isStored, n.searched = true, nil

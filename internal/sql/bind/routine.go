@@ -36,6 +36,9 @@ type Pins struct {
 // PinTo returns the Pins of a text that uses some objects. It has qualified its calls of those, so any other is of a built-in function.
 func PinTo(uses []catalog.TableID) Pins { return Pins{isStored: true, routines: uses} }
 
+// IsStored reports whether the text's names were looked up when it was stored.
+func (p Pins) IsStored() bool { return p.isStored }
+
 // BodyPins returns those of a routine's body.
 func BodyPins(r *catalog.Routine) Pins {
 	pins := Pins{isStored: r.Bound, routines: r.BodyUses}

@@ -66,13 +66,14 @@ func qualifyShadowedEnums(definitions []definition) {
 	}
 }
 
-var ownerRights = regexp.MustCompile(`(CREATE VIEW (?:[^"]|"[^"]*")+? WITH \(security_barrier = \w+), owner_rights\)`)
+// viewHead matches the start of a view's statement, which precedes any string that looks like one.
+var viewHead = regexp.MustCompile(`CREATE (?:MATERIALIZED )?VIEW (?:[^" ]|"[^"]*")+ (?:WITH \(security_barrier = \w+(, owner_rights)?)?`)
 
 // dropOwnerRights takes an option from the views of formats 6 and 7. It said what now holds for every view.
 func dropOwnerRights(definitions []definition) {
 	for i, d := range definitions {
-		if at := ownerRights.FindStringSubmatchIndex(d.Statement); at != nil && (d.Kind == "view" || d.Kind == "draft") {
-			definitions[i].Statement = d.Statement[:at[3]] + ")" + d.Statement[at[1]:]
+		if at := viewHead.FindStringSubmatchIndex(d.Statement); at != nil && at[2] >= 0 && (d.Kind == "view" || d.Kind == "draft") {
+			definitions[i].Statement = d.Statement[:at[2]] + d.Statement[at[3]:]
 		}
 	}
 }

@@ -1,0 +1,15 @@
+# A check of the fixes of rights, restores, fills and the notaries
+
+Status: current.
+Subject: Security and operations (bug).
+
+Independent checks tried to break the rules of [6400](6400-a-view-or-code-acts-as-its-present-owner.md), [6600](6600-size-changes-no-answer.md) and [6800](6800-the-time-quorum-notarizes-etcd.md). The first four finds came with those fixes, and no release has them.
+
+| What they found | Cause | Now |
+|---|---|---|
+| A trigger's `WHEN` or a `RETURN` body with a cast to an enum gave 42501 to a user without `USAGE` of the type's schema. | The new check of types was applied to stored, qualified text. | No stored text needs `USAGE`. A case of `TestNobodyGetsAnothersRights` |
+| A restore edited a view's string that looked like an old `CREATE VIEW`. | The pattern could match anywhere. | It takes only the statement's head. `TestOnlyAViewsOwnOptionIsDropped` |
+| `REFRESH` gets 42P01 for a `regclass` literal that the view's owner cannot see. | It now runs as the owner, and the literal is looked up again. | Open |
+| With `--etcd`, `DROP TABLE` hangs while most disks have no byte left. | A notary replaces its file, which takes a block. Read, not traced. | Open. To write in place, into a file that exists, should cure it. |
+| After a large refill of a parent, a `REPEATABLE READ` child gets 23503 or succeeds, where a small refill gives 40001. | Not traced. | Open |
+| A second fill of 96 kB rows after a savepoint gets 53200 on an idle node of 256MB. | Not traced. | Open |
