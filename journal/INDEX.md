@@ -193,6 +193,7 @@ This page is generated. [README.md](README.md) says how.
 | [3363](3363-a-successor-with-other-keys.md) | A successor with other keys was not taken for one | current |
 | [6013](6013-a-duplicate-passed-across-a-reindex.md) | A duplicate passed its statement across a `REINDEX` | current |
 | [6017](6017-a-refusal-rested-on-a-row-that-was-gone.md) | A refusal rested on a row that was gone | current |
+| [6900](6900-open-bugs-of-memory-builds-and-cut-links.md) | Open bugs of memory, builds and cut links | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 
