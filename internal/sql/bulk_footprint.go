@@ -46,6 +46,9 @@ func checkBulk(p *genericPlan, isExpiry bool) error {
 	for _, a := range p.needs.actions {
 		if a.onDelete && a.key.OnDelete == catalog.Cascade {
 			err = cmp.Or(err, checkNoStatementTrigger(a.child, catalog.OnDelete, nil))
+			if a.child.ID == t.ID && slices.ContainsFunc(t.Triggers, precedesDelete) { // for a row that the statement would have reached first
+				err = cmp.Or(err, error(pgerr.Unsupported("a bulk job whose foreign key %q fires BEFORE triggers of its own table", a.key.Name)))
+			}
 			continue
 		}
 		set := a.child.WithGenerated(slices.Clone(a.key.Columns))
@@ -55,6 +58,10 @@ func checkBulk(p *genericPlan, isExpiry bool) error {
 		}
 	}
 	return err
+}
+
+func precedesDelete(trigger catalog.Trigger) bool {
+	return trigger.Before && trigger.FiresOn(catalog.OnDelete, nil)
 }
 
 // takesAnyRows reports whether a subquery gives the whole statement one list, of whichever rows come first.
@@ -124,7 +131,8 @@ type footprinter struct {
 
 type notedPlan struct {
 	*genericPlan
-	read change.Use
+	read      change.Use
+	isHandled bool // a handler may take its errors
 }
 
 func newFootprinter(path catalog.Path, isExpiry bool, known *change.Footprint) *footprinter {
@@ -150,7 +158,11 @@ func (f *footprinter) noteStatement(schema *catalog.Schema, p *genericPlan) erro
 	}
 	for _, a := range p.needs.actions {
 		f.own.Uses[a.child.ID] |= change.WrittenAfterRows
+		if a.child.ID != f.target { // checkBulk has judged that
+			f.own.Uses[a.child.ID] |= change.SearchedAfterRows
+		}
 	}
+	f.noteRekeyed(schema, p)
 	if f.isExpiry {
 		return nil
 	}
@@ -168,17 +180,18 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 	if f == nil {
 		return
 	}
-	read, written := change.ReadWithRows, change.WrittenWithRows
+	read, written, searched := change.ReadWithRows, change.WrittenWithRows, change.SearchedWithRows
 	if f.batch.Exhausted {
-		read, written = change.ReadAfterRows, change.WrittenAfterRows
+		read, written, searched = change.ReadAfterRows, change.WrittenAfterRows, change.SearchedAfterRows
 	}
 	if view := s.calls.view; view != nil && view.statement == s.running[0].run.Statement {
 		read = change.ReadAtSnapshot
 	}
-	if f.noted[notedPlan{p, read}] {
+	noted := notedPlan{p, read, len(s.block.savepoints) > 0}
+	if f.noted[noted] {
 		return
 	}
-	f.noted[notedPlan{p, read}] = true
+	f.noted[noted] = true
 	var replaced []*catalog.Table
 	for _, use := range p.Uses {
 		switch {
@@ -187,8 +200,17 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 			replaced = append(replaced, use.Table)
 		case use.Access&logical.Inserts == 0:
 			f.own.Uses[use.Table.ID] |= read
+		case slices.ContainsFunc(use.Table.Indexes, isUniqueKey) && (noted.isHandled || !onlyInserts(p.Plan)): // it may go on after a duplicate
+			f.own.Uses[use.Table.ID] |= read
 		}
 	}
+	for _, id := range p.needs.restrictors {
+		f.own.Uses[id] |= read
+	}
+	for _, id := range p.needs.parents {
+		f.own.Uses[id] |= searched
+	}
+	f.noteRekeyed(schema, p)
 	for _, a := range p.needs.actions {
 		replaced = append(replaced, a.child)
 	}
@@ -205,6 +227,28 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 	}
 	for _, object := range objectsOf(schema, p) {
 		f.noteObject(schema, object)
+	}
+}
+
+// isUniqueKey is false of the index on the hidden row id.
+func isUniqueKey(index *catalog.Index) bool {
+	return index.Constraint || index.Unique && !index.Primary
+}
+
+// noteRekeyed notes the tables in which a plan may add or remove a row, or change a key that others refer to.
+func (f *footprinter) noteRekeyed(schema *catalog.Schema, p *genericPlan) {
+	for _, use := range p.Uses {
+		isChanged := func(r catalog.Reference) bool {
+			return overlap(r.ParentColumns, use.Table.WithGenerated(use.Assigns)) ||
+				canAssign(use.Table, catalog.OnUpdate) && !overlap(r.ParentColumns, use.Table.Primary().Columns())
+		}
+		if use.Table != nil && (use.Access&(logical.Inserts|logical.Deletes) != 0 ||
+			len(use.Assigns) > 0 && slices.ContainsFunc(schema.ReferencesTo(use.Table.ID), isChanged)) {
+			f.own.Uses[use.Table.ID] |= change.Rekeyed
+		}
+	}
+	for _, a := range p.needs.actions {
+		f.own.Uses[a.child.ID] |= change.Rekeyed
 	}
 }
 

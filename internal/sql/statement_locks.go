@@ -29,6 +29,8 @@ type statementLocks struct {
 	sweeps []table.Sweep
 	// actions has what its foreign keys may write.
 	actions []keyAction
+	// parents and restrictors are the tables that its foreign keys search without an action: for a parent, and for children.
+	parents, restrictors []catalog.TableID
 }
 
 func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLocks) {
@@ -129,6 +131,7 @@ func (w *writeWalk) write(t *catalog.Table, inserts, deletes bool, assigns []int
 	for _, r := range t.References() {
 		if !r.Pending && (inserts || assignsAny(r.Columns)) {
 			w.add(r.Parent, tablelock.RowShare)
+			w.parents = append(w.parents, r.Parent)
 		}
 	}
 	for _, r := range w.schema.ReferencesTo(t.ID) {
@@ -159,6 +162,7 @@ func (w *writeWalk) narrowLocks() {
 func (w *writeWalk) act(r catalog.Reference, action catalog.Action, onDelete bool) {
 	if action == catalog.NoAction || action == catalog.Restrict {
 		w.add(r.Child.ID, tablelock.RowShare)
+		w.restrictors = append(w.restrictors, r.Child.ID)
 	} else if step := (keyAction{r.Child, r.ForeignKey, onDelete}); !slices.Contains(w.followed, step) {
 		w.followed = append(w.followed, step)
 		if onDelete && action == catalog.Cascade {

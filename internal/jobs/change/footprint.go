@@ -43,12 +43,19 @@ const (
 	WrittenWithRows
 	ReadAfterRows
 	WrittenAfterRows
+	// A foreign key looks only for keys, so its search matters only in a table whose keys come or go.
+	SearchedWithRows
+	SearchedAfterRows
+	Rekeyed
 
 	anyRead, anyWrite = ReadAtSnapshot | ReadWithRows | ReadAfterRows, WrittenWithRows | WrittenAfterRows
 )
 
 // CrossesPhases reports whether a table is read in one phase and written in another.
 func (u Use) CrossesPhases() bool {
+	if u&Rekeyed != 0 && (u&WrittenWithRows != 0 && u&SearchedAfterRows != 0 || u&WrittenAfterRows != 0 && u&SearchedWithRows != 0) {
+		return true
+	}
 	return u&WrittenWithRows != 0 && u&(anyRead&^ReadWithRows) != 0 || u&WrittenAfterRows != 0 && u&(anyRead&^ReadAfterRows) != 0
 }
 
