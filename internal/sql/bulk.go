@@ -301,7 +301,11 @@ func (r *bulkRunner) runBatch(ctx context.Context, batch *table.Batch, isAlone b
 		return 0, err
 	}
 	p.run.Statement.RunAs(batch)
+	f.settings = r.settings.Values
 	changed, failure := r.writeOpened(ctx, &p, false)
+	if failure == nil {
+		failure = f.checkSettings(r.Session)
+	}
 	if r.block.txn != nil && r.block.txn.HasDDL() {
 		return 0, pgerr.Unsupported("DDL in a bulk job")
 	}

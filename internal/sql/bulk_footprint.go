@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/expr"
@@ -120,7 +121,8 @@ type footprinter struct {
 	isExpiry bool
 	path     catalog.Path // the job's
 	target   catalog.TableID
-	batch    *table.Batch // that is running
+	batch    *table.Batch     // that is running
+	settings *settings.Values // with which that began
 
 	known    change.Footprint // the job's, as far as the session knows
 	isShared bool             // the job's record has it, as it does since wire.V8
@@ -313,6 +315,19 @@ func (f *footprinter) meaningOf(schema *catalog.Schema, object *catalog.Table) u
 
 func errMeaningChanged(label string) error {
 	return pgerr.New(pgerr.NotInPrerequisiteState, "%s has been changed since the job began, so its statement may now mean something else", label)
+}
+
+// checkSettings comes before each outermost trigger, and at the end of a batch. A setting would not carry over to another
+// batch, and an AFTER trigger would find what the last row of its own batch has set. f may be nil.
+func (f *footprinter) checkSettings(s *Session) error {
+	if f == nil || f.isExpiry || s.calls.env != nil {
+		return nil
+	}
+	if name := f.settings.Differing(s.settings.Values); name != "" {
+		return pgerr.Unsupported("a bulk job that changes the setting %q", name).
+			WithHint("Have the routine restore it, or set it to that value before the job.")
+	}
+	return nil
 }
 
 // share adds what the session has used to the job's footprint.

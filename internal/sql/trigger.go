@@ -265,6 +265,9 @@ func (f *firing) function(trigger *catalog.Trigger) (*catalog.Schema, *catalog.T
 // fire calls a trigger's function, and passes on the row that it returns, which owns its memory.
 func (f *firing) fire(trigger *catalog.Trigger, c table.Change, returned func([]datum.Datum)) error {
 	s := f.session
+	if err := s.calls.batch.checkSettings(s); err != nil {
+		return err
+	}
 	schema, function, err := f.function(trigger)
 	if err != nil {
 		return err

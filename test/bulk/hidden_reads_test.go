@@ -64,3 +64,17 @@ func TestABulkJobCountsTheCheckOfAKeyAsARead(t *testing.T) {
 			rowTrigger("g", "AFTER UPDATE ON t", handled("INSERT INTO o VALUES (NEW.n, OLD.id)")), "UPDATE t SET n = n + 100", true},
 	})
 }
+
+func TestABulkJobKeepsNothingInASetting(t *testing.T) {
+	t.Parallel()
+	const value, updated = "coalesce(nullif(current_setting('a.n', true), ''), '0')::int", "BEFORE UPDATE ON t"
+	add := func(n int) string { return fmt.Sprintf("set_config('a.n', (%s + %d)::text, true)::int", value, n) }
+	const forget = "; PERFORM set_config('a.n', '', true)"
+	checkJobs(t, []jobCase{
+		{"", "UPDATE t SET n = " + add(1), false},
+		{rowTrigger("g", updated, "NEW.n := "+add(1)), "UPDATE t SET n = 0", false},
+		{rowTrigger("f", updated, "NEW.n := "+add(1)) + "; " + rowTrigger("g", "AFTER UPDATE ON t", "NULL"+forget), "UPDATE t SET n = 0", false},
+		{rowTrigger("g", updated, "NEW.n := "+add(1)+forget), "UPDATE t SET n = 0", true},
+		{rowTrigger("g", updated, "NEW.n := "+value) + "; ALTER FUNCTION g SET a.n = 7", "UPDATE t SET n = 0", true},
+	})
+}

@@ -119,6 +119,21 @@ func (v *Values) Portable() map[string]string {
 	return params
 }
 
+// Differing returns the first name of a setting that has another value in other, or "". One that is missing counts as empty.
+func (v *Values) Differing(other *Values) (first string) {
+	if v == other {
+		return ""
+	}
+	for _, text := range []map[string]string{v.text, other.text} {
+		for name := range text {
+			if v.text[name] != other.text[name] && (first == "" || name < first) {
+				first = name
+			}
+		}
+	}
+	return first
+}
+
 // maxSettingBytes bounds the names and values of one session's settings.
 const maxSettingBytes = 128 << 10
 
