@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -209,6 +210,16 @@ func isBlocked(err error) bool {
 // a batch. The plain statement would not have had it, so a routine's handler that took it would skip work unawares.
 func comesOfBatching(err error) bool {
 	return !failsBulk(err) || pgerr.Is(err, pgerr.ProgramLimitExceeded)
+}
+
+// mayHandle reports whether a routine's handler may end an error in a batch. It may end the refusal of a NOWAIT, since
+// the batch then commits only if the job has no other running, whose lock that could have been.
+func (f *footprinter) mayHandle(err error) bool {
+	if f.isShared && isBlocked(err) && strings.HasPrefix(pgerr.From(err).Message, "could not obtain lock") {
+		f.own.TakeTurns()
+		return true
+	}
+	return !comesOfBatching(err)
 }
 
 // errContends ends a turn that must not have others beside it, and may have.

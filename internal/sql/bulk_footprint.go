@@ -202,6 +202,9 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 			replaced = append(replaced, use.Table)
 		case use.Access&logical.Inserts == 0:
 			f.own.Uses[use.Table.ID] |= read
+			if use.Access&logical.Updates != 0 { // SKIP LOCKED must not pass over the rows of the job's other tasks
+				f.own.TakeTurns()
+			}
 		case slices.ContainsFunc(use.Table.Indexes, isUniqueKey) && (noted.isHandled || !onlyInserts(p.Plan)): // it may go on after a duplicate
 			f.own.Uses[use.Table.ID] |= read
 		}

@@ -85,7 +85,7 @@ func (s routineHost) mayHandle(err error) bool {
 	switch {
 	case errors.Is(err, plpgsql.ErrRaised):
 		return true
-	case s.calls.batch != nil && comesOfBatching(err):
+	case s.calls.batch != nil && !s.calls.batch.mayHandle(err):
 		return false
 	case pgerr.Is(err, pgerr.SerializationFailure):
 		// Any other comes where PostgreSQL would wait and succeed, so a handler for OTHERS would skip work unawares.

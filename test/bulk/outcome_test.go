@@ -83,6 +83,24 @@ func TestNoHandlerTakesTheEndOfATurnForAnError(t *testing.T) {
 	}
 }
 
+func TestAHandlerGetsNOWAITOnlyFromAClientsLock(t *testing.T) {
+	t.Parallel()
+	n := startBatching(t, 1).Node(1)
+	conn, holder := n.Connect(), n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, at date); CREATE TABLE busy AS SELECT 0 AS n; CREATE TABLE missed (id int); " +
+		rowTrigger("try", "BEFORE DELETE ON t", "BEGIN PERFORM FROM busy FOR UPDATE NOWAIT; EXCEPTION WHEN lock_not_available THEN INSERT INTO missed VALUES (OLD.id); END"))
+	fill := "INSERT INTO t SELECT g, '2000-01-01'" + series(1, 24)
+	conn.Do(fill)
+	conn.Do(run, "DELETE FROM t")
+	expect(t, conn, "SELECT count(*) FROM missed", "0")
+
+	conn.Do(fill)
+	holder.Do("BEGIN; SELECT FROM busy FOR UPDATE")
+	conn.Do("ALTER TABLE t SET (ttl_column = at, ttl = '1 day')")
+	await(t, conn, "SELECT count(*) FROM t", "0")
+	expect(t, conn, "SELECT count(*) FROM missed", "24")
+}
+
 func TestARowThatNeedsTooMuchMemoryFailsItsJob(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"bulk.impatient"}, Flags: []string{"--memory", "256MB"}})

@@ -72,6 +72,12 @@ func (f *Footprint) Contends() bool {
 	return false
 }
 
+// TakeTurns makes a footprint contend, whichever tables it uses.
+func (f *Footprint) TakeTurns() {
+	const noTable = 0
+	f.Uses[noTable] = ReadWithRows | WrittenWithRows
+}
+
 // With returns the sum of two footprints, and whether that is more than f. An object keeps the meaning that it has in f.
 func (f Footprint) With(more Footprint) (sum Footprint, grew bool) {
 	sum = Footprint{map[catalog.TableID]uint64{}, map[catalog.TableID]Use{}}
