@@ -44,5 +44,5 @@ on itself whose action sets a column that the statement uses. An expiry stands f
 
 ## What is left
 
-Ties under `ORDER BY ... LIMIT`, and a `LIMIT` without an order that is scalar or nested, may be resolved differently by two batches.
+[6950](6950-a-bulk-job-read-through-a-key.md), [6951](6951-a-bulk-job-lost-a-setting.md) and [6953](6953-a-bulk-jobs-batches-broke-ties-differently.md) extend the rule to keys, settings and ties.
 A function that a user creates during the job can take over a call of a built-in one inside a routine's body.

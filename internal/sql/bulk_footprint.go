@@ -40,8 +40,9 @@ func checkBulk(p *genericPlan, isExpiry bool) error {
 		return pgerr.Unsupported("changing the primary key in a bulk job")
 	case p.DrawsOnce:
 		return pgerr.Unsupported("a volatile subquery that does not depend on the row, in a bulk job,").WithHint(keepFirst)
-	case slices.ContainsFunc(p.Subplans, takesAnyRows):
-		return pgerr.Unsupported("a list from a subquery with LIMIT and no ORDER BY, in a bulk job,").WithHint("Each batch could get other rows.")
+	case p.TakesAnyRows:
+		return pgerr.Unsupported("a LIMIT, DISTINCT ON or window whose order leaves ties, in a bulk job,").
+			WithHint("Each batch could get other rows. Add the subquery's columns, or its table's primary key, to its ORDER BY.")
 	}
 	err := checkNoStatementTrigger(t, event, assigned)
 	for _, a := range p.needs.actions {
@@ -63,29 +64,6 @@ func checkBulk(p *genericPlan, isExpiry bool) error {
 
 func precedesDelete(trigger catalog.Trigger) bool {
 	return trigger.Before && trigger.FiresOn(catalog.OnDelete, nil)
-}
-
-// takesAnyRows reports whether a subquery gives the whole statement one list, of whichever rows come first.
-func takesAnyRows(sub *plan.Subplan) bool {
-	if sub == nil || len(sub.Params) > 0 || sub.Of.Kind != logical.Any && sub.Of.Kind != logical.Array {
-		return false
-	}
-	for node, isLimited := sub.Of.Node, false; ; {
-		switch n := node.(type) {
-		case *logical.Project:
-			node = n.Input
-		case *logical.Extend:
-			node = n.Input
-		case *logical.Distinct:
-			node = n.Input
-		case *logical.Limit:
-			node, isLimited = n.Input, true
-		case *logical.Sort:
-			return false
-		default:
-			return isLimited
-		}
-	}
 }
 
 const keepFirst = "Keep what it reads in another table first."

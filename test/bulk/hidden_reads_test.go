@@ -78,3 +78,39 @@ func TestABulkJobKeepsNothingInASetting(t *testing.T) {
 		{rowTrigger("g", updated, "NEW.n := "+value) + "; ALTER FUNCTION g SET a.n = 7", "UPDATE t SET n = 0", true},
 	})
 }
+
+func TestABulkJobChoosesNoRowsAmongTies(t *testing.T) {
+	t.Parallel()
+	conn := startBatching(t, 1).Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE o (id int PRIMARY KEY, n int, k int UNIQUE)")
+	for _, condition := range []string{
+		"id IN (SELECT id FROM o ORDER BY n LIMIT 3)",
+		"id IN (SELECT id FROM o ORDER BY k OFFSET 3)", // whose NULLs are ties
+		"id = (SELECT id FROM o LIMIT 1)",
+		"id IN (SELECT id FROM (SELECT id FROM o LIMIT 3) few WHERE id > 0 ORDER BY id)",
+		"id IN (SELECT id FROM o WHERE n IN (SELECT n FROM o LIMIT 3))",
+		"EXISTS (SELECT FROM (SELECT id FROM o LIMIT 3) few WHERE few.id = t.id)",
+		"id IN (WITH few AS (SELECT id FROM o LIMIT 3) TABLE few)",
+		"id IN (SELECT DISTINCT ON (n) id FROM o ORDER BY n)",
+		"id IN (SELECT row_number() OVER (ORDER BY n) + id FROM o)",
+	} {
+		if err := conn.Try(run, "DELETE FROM t WHERE "+condition); testcluster.Code(err) != pgerr.FeatureNotSupported {
+			t.Errorf("%s: %v", condition, err)
+		}
+	}
+	for _, condition := range []string{
+		"id IN (SELECT k FROM o ORDER BY n, id LIMIT 3)",
+		"id IN (SELECT k + 1 FROM o ORDER BY n, k LIMIT 3)",
+		"id IN (SELECT k FROM o ORDER BY n FETCH FIRST 3 ROWS WITH TIES)",
+		"id IN (SELECT n FROM o GROUP BY n ORDER BY count(*), n LIMIT 3)",
+		"id IN (SELECT DISTINCT ON (n) k FROM o ORDER BY n, id)",
+		"id IN (SELECT rank() OVER (ORDER BY n) + row_number() OVER (ORDER BY id) FROM o)",
+		"id IN (SELECT DISTINCT n FROM o UNION SELECT k FROM o OFFSET 0)",
+		"id = (SELECT n FROM o WHERE id = 1 LIMIT 1) OR id = (SELECT max(n) FROM o LIMIT 1)",
+		"id = (SELECT id FROM o WHERE n = t.n LIMIT 1) AND EXISTS (SELECT FROM o LIMIT 1)",
+	} {
+		if err := conn.Try(run, "DELETE FROM t WHERE "+condition); err != nil {
+			t.Errorf("%s: %v", condition, err)
+		}
+	}
+}

@@ -83,6 +83,8 @@ type Plan struct {
 	HasEffects bool
 	// DrawsOnce is set if a volatile subquery runs once for the whole statement, and not for each row.
 	DrawsOnce bool
+	// TakesAnyRows is set for an UPDATE or a DELETE if logical.TakesAnyRows holds of a subquery.
+	TakesAnyRows bool
 	// Offline is set if a table is being truncated or dropped. The plan must not run.
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.
@@ -327,6 +329,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 		p.setsSettings = p.setsSettings || sub.Changes && logical.Describe(sub.Node).Sets
 		p.plan.MayShowSnapshot = p.plan.MayShowSnapshot || sub.NeedsTime
 		p.plan.DrawsOnce = p.plan.DrawsOnce || sub.HasEffects && len(sub.Free) == 0 && logical.IsUnsteady(sub.Node, builder.Subqueries)
+		p.plan.TakesAnyRows = p.plan.TakesAnyRows || (p.plan.Command == "UPDATE" || p.plan.Command == "DELETE") && logical.TakesAnyRows(sub.Node)
 		p.keepsSettings = p.keepsSettings && !(sub.HasEffects && logical.Describe(sub.Node).MaySet)
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
 	}
