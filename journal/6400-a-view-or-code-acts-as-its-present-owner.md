@@ -35,7 +35,7 @@ We expected the random histories to agree with PostgreSQL once the sixteen were 
 
 As in PostgreSQL, a trigger or an invoker's function runs as whoever has chosen to write the table or call it, a superuser too. So does an action's trigger on a dropped role's table: its `AFTER` triggers would anyway.
 In the expiry of one user's table, a default or a view of another user still calls its functions as the first. In any expiry, those call built-in functions and a superuser's as the job's user. An import fills materialized views as the superuser that imports, since the copy has no other user.
-`pg_class` and `pg_sequences` list a sequence that no column owns to every user, as in PostgreSQL.
+[6954](6954-the-catalogs-listed-every-sequence.md) looks at these again.
 
 ## The cost
 

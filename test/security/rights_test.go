@@ -89,6 +89,19 @@ var rightsScripts = map[string]string{
 		bob: SELECT setval('t_id_seq', 1) + setval('free', 1) + setval('tied', 1) => 3
 		bob: SELECT sequence_name FROM information_schema.sequences WHERE sequence_name = 'free' => free`,
 
+	"the catalogs hide a sequence": `
+		admin: CREATE SEQUENCE hidden; CREATE SEQUENCE granted; GRANT USAGE ON granted TO ann; CREATE TABLE t (n int DEFAULT nextval('hidden')); GRANT SELECT ON t TO ann
+		ann: CREATE SEQUENCE own
+		ann: SELECT sequencename FROM pg_sequences ORDER BY 1 => granted own
+		ann: SELECT relname FROM pg_class WHERE relkind = 'S' ORDER BY 1 => granted own
+		ann: SELECT column_default LIKE 'nextval(%hidden%' FROM information_schema.columns WHERE table_name = 't' => t
+		ann: SELECT has_sequence_privilege('hidden', 'USAGE') => f
+		admin: SELECT count(*) FROM pg_sequences => 3
+		ann: SET synchronize_seqscans = off
+		ann: SELECT count(*) FROM pg_class WHERE relname = 'objects hidden from this user' => 1
+		admin: GRANT SELECT ON hidden TO PUBLIC
+		ann: SELECT relname FROM pg_class WHERE relname LIKE '%hidden%' => hidden`,
+
 	"a name needs USAGE of its schema": `
 		admin: CREATE SCHEMA s; CREATE TABLE s.parent (id int PRIMARY KEY); GRANT ALL ON SCHEMA s TO ann; GRANT ALL ON s.parent TO ann
 		ann: CREATE TABLE s.t (n int); CREATE INDEX i ON s.t (n); CREATE TYPE s.mood AS ENUM ('ok'); CREATE SEQUENCE s.q; CREATE FUNCTION s.f() RETURNS int RETURN 1

@@ -20,11 +20,17 @@ func isDumping(session Session) bool {
 // standInName shows in pg_dump's error, and may be given to its --exclude-table.
 const standInName = "objects hidden from this user"
 
-// addStandIns gives each schema that has a table, a view or a routine which the user may not see a table that does not
-// exist. pg_dump locks every table that it is asked for, and so fails where it would have left something out.
+// addStandIns gives each schema that has a table, a view, a routine or a sequence which the user may not see a table that
+// does not exist. pg_dump locks every table that it is asked for, and so fails where it would have left something out.
 func (s *snapshot) addStandIns() {
 	var namespaces []catalog.TableID
-	for _, t := range slices.Concat(s.local.Tables(), s.local.Views(), s.local.Routines()) {
+	objects := slices.Concat(s.local.Tables(), s.local.Views(), s.local.Routines())
+	for _, found := range s.local.Sequences() {
+		if found.Owner == nil {
+			objects = append(objects, found.Record)
+		}
+	}
+	for _, t := range objects {
 		if oid := uint32(t.ID); s.byOID[oid] == nil && s.routine(oid) == nil && !slices.Contains(namespaces, t.Namespace) {
 			namespaces = append(namespaces, t.Namespace)
 			oid = s.deriveOID(fmt.Sprint("stand-in ", t.Namespace))

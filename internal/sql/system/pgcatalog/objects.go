@@ -30,7 +30,7 @@ func (s *snapshot) addObjects() {
 		if found.Owner != nil {
 			r.column = found.Slot + 1
 		}
-		if found.Owner == nil || s.byOID[uint32(found.Owner.ID)] != nil {
+		if found.Owner == nil && s.schema.PrivilegesOn(s.user.Role(s.schema), found) != 0 || found.Owner != nil && s.byOID[uint32(found.Owner.ID)] != nil {
 			s.addOwned(cmp.Or(found.Owner, found.Record), r)
 		}
 	}
