@@ -13,3 +13,5 @@ We did not add the missing keys ourselves. An index on `at` would then no longer
 **The cost.** `(SELECT rate FROM config LIMIT 1)` is refused even if the table has one row. It needs an `ORDER BY`, or no `LIMIT`.
 
 `TestABulkJobChoosesNoRowsAmongTies` is the test.
+
+**What is left.** An aggregate such as `string_agg`, or `ARRAY(...)`, without an order can differ between batches (`TestKnownBugABulkJobsBatchesAggregateInDifferentOrders`). To refuse it would also refuse the array that serves only as a set.

@@ -1,13 +1,16 @@
 package security
 
 import (
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/pgimport"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -80,6 +83,19 @@ func TestAnImportOpensNoRoutine(t *testing.T) {
 	for _, call := range []string{"SELECT f(text 'x')", "SELECT modest()", "CALL p(1)"} {
 		guest.Fails(pgerr.InsufficientPrivilege, call)
 	}
+}
+
+func TestKnownBugAnImportFillsAUsersViewAsASuperuser(t *testing.T) {
+	t.Parallel()
+	n, postgres := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1), testcluster.Postgres(t)
+	testcluster.Connect(t, postgres).Do(`CREATE ROLE clerk; CREATE FUNCTION who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
+		CREATE MATERIALIZED VIEW filled AS SELECT who(); ALTER FUNCTION who OWNER TO clerk; ALTER TABLE filled OWNER TO clerk; REFRESH MATERIALIZED VIEW filled`)
+	importFrom(t, postgres, n.DSN)
+	var bug error
+	if rows, _ := n.Connect().TryRows("TABLE filled"); slices.Contains(rows, administrator) {
+		bug = errors.New("the clerk's function has run as the administrator")
+	}
+	knownbug.Expect(t, bug)
 }
 
 // Format 7 held only some views to their owners' privileges, and its backups marked those with an option.
