@@ -50,7 +50,7 @@ func TestABulkJobCountsTheCheckOfAKeyAsARead(t *testing.T) {
 		{rowTrigger("g", deleted, "INSERT INTO t VALUES (25 - OLD.id, 0) ON CONFLICT DO NOTHING"), "DELETE FROM t", false},
 		{rowTrigger("g", deleted, handled("INSERT INTO t VALUES (25 - OLD.id, 0)")), "DELETE FROM t", false},
 		{child + rowTrigger("g", deleted, handled("INSERT INTO o VALUES (OLD.id, 24)")), "DELETE FROM t", false},
-		{child + rowTrigger("g", "BEFORE DELETE ON t", "INSERT INTO o VALUES (OLD.id, OLD.id)"), "DELETE FROM t", false},
+		{child + rowTrigger("g", "BEFORE DELETE ON t", "INSERT INTO o VALUES (OLD.id, 24)"), "DELETE FROM t WHERE id < 24", false},
 		{"INSERT INTO o SELECT g" + series(1, 24) + "; ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES o; " +
 			rowTrigger("g", deleted, handled("DELETE FROM o WHERE id = 25 - OLD.id")), "DELETE FROM t", false},
 		{"CREATE UNIQUE INDEX ON t (n); ALTER TABLE o ADD FOREIGN KEY (n) REFERENCES t (n); " +
