@@ -25,3 +25,13 @@ func TestKnownBugABulkJobsBatchesAggregateInDifferentOrders(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+// In PostgreSQL the child passes its check, and the cascade then deletes it.
+func TestKnownBugAChildThatATriggerAddsFailsItsParentsDelete(t *testing.T) {
+	t.Parallel()
+	conn := startBatching(t, 1).Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES t ON DELETE CASCADE); " +
+		rowTrigger("g", "BEFORE DELETE ON t", "INSERT INTO child VALUES (OLD.id)"))
+	conn.Do("INSERT INTO t VALUES (1)")
+	knownbug.Expect(t, conn.Try("DELETE FROM t"))
+}
