@@ -602,6 +602,7 @@ This page is generated. [README.md](README.md) says how.
 | [6006](6006-an-upgrade-was-taken-for-a-deadlock.md) | An upgrade of an advisory lock was taken for a deadlock | current |
 | [6007](6007-the-order-of-a-queue-gave-a-deadlock.md) | The order of an advisory queue gave a deadlock | current |
 | [6008](6008-a-lost-advisory-lock-fenced-no-write-to-etcd.md) | A lost advisory lock fenced no write to etcd | current |
+| [6018](6018-a-check-of-the-fixes-of-locks-and-keys.md) | A check of the fixes of advisory locks, keys and `DISCARD ALL` | current |
 | [6101](6101-a-bulk-job-saw-its-own-cascade.md) | A bulk job saw its own cascade | current |
 | [6102](6102-a-bulk-job-changed-its-meaning.md) | A bulk job changed its meaning after DDL | current |
 | [6103](6103-a-bulk-job-fired-statement-triggers-for-each-batch.md) | A bulk job fired statement triggers for each batch | current |
@@ -617,6 +618,11 @@ This page is generated. [README.md](README.md) says how.
 | [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
 | [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
 | [6802](6802-a-late-request-confirmed-a-lost-lock.md) | A late copy of a request confirmed a lost lock | current |
+| [6950](6950-a-bulk-job-read-through-a-key.md) | A bulk job read its own writes through the check of a key | current |
+| [6951](6951-a-bulk-job-lost-a-setting.md) | A bulk job lost a counter that it kept in a setting | current |
+| [6952](6952-an-expiry-waited-for-a-nowait.md) | An expiry waited for a lock that its trigger would not wait for | current |
+| [6953](6953-a-bulk-jobs-batches-broke-ties-differently.md) | A bulk job's batches could break ties differently | current |
+| [6955](6955-a-triggers-child-fails-its-parents-delete.md) | A child that a BEFORE trigger adds fails its parent's delete | current |
 
 ## Foreign keys and constraints
 
@@ -648,6 +654,7 @@ This page is generated. [README.md](README.md) says how.
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
 | [6014](6014-a-child-missed-its-parent-across-a-reindex.md) | A child missed its parent across a `REINDEX` | current |
+| [6019](6019-a-fill-escaped-a-key-that-was-made-immediate.md) | A fill escaped a foreign key that was made immediate | current |
 | [6213](6213-a-replaced-key-ran-no-action.md) | A foreign key that was replaced during a statement ran no action | current |
 
 ## Hot rows and skew
@@ -1523,6 +1530,7 @@ This page is generated. [README.md](README.md) says how.
 | [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
 | [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
 | [6804](6804-the-image-and-the-unit.md) | The image had no root certificates, and the unit stopped with its worker | current |
+| [6954](6954-the-catalogs-listed-every-sequence.md) | The catalogs listed every sequence to every user | current |
 
 ## Fault tests and the checker
 
@@ -1591,6 +1599,7 @@ This page is generated. [README.md](README.md) says how.
 | [5030](5030-a-check-of-every-changed-fault-test.md) | A check of every fault test that has changed since `e213b35d` | current |
 | [5031](5031-the-last-fault-check-of-the-redesigns.md) | The last fault check of the redesigns | current |
 | [5032](5032-the-full-ci-and-the-old-reproductions.md) | The full CI, the reproductions of earlier bugs, and the stress cases | current |
+| [6090](6090-a-check-of-the-tests-changed-for-format-8.md) | A check of the tests that have changed since `6a23687c` | current |
 
 ### Bugs that independent checks found
 
