@@ -619,6 +619,11 @@ This page is generated. [README.md](README.md) says how.
 | [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
 | [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
 | [6802](6802-a-late-request-confirmed-a-lost-lock.md) | A late copy of a request confirmed a lost lock | current |
+| [6950](6950-a-bulk-job-read-through-a-key.md) | A bulk job read its own writes through the check of a key | current |
+| [6951](6951-a-bulk-job-lost-a-setting.md) | A bulk job lost a counter that it kept in a setting | current |
+| [6952](6952-an-expiry-waited-for-a-nowait.md) | An expiry waited for a lock that its trigger would not wait for | current |
+| [6953](6953-a-bulk-jobs-batches-broke-ties-differently.md) | A bulk job's batches could break ties differently | current |
+| [6955](6955-a-triggers-child-fails-its-parents-delete.md) | A child that a BEFORE trigger adds fails its parent's delete | current |
 
 ## Foreign keys and constraints
 
@@ -1527,6 +1532,7 @@ This page is generated. [README.md](README.md) says how.
 | [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
 | [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
 | [6804](6804-the-image-and-the-unit.md) | The image had no root certificates, and the unit stopped with its worker | current |
+| [6954](6954-the-catalogs-listed-every-sequence.md) | The catalogs listed every sequence to every user | current |
 
 ## Fault tests and the checker
 

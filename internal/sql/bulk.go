@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -211,6 +212,16 @@ func comesOfBatching(err error) bool {
 	return !failsBulk(err) || pgerr.Is(err, pgerr.ProgramLimitExceeded)
 }
 
+// mayHandle reports whether a routine's handler may end an error in a batch. It may end the refusal of a NOWAIT, since
+// the batch then commits only if the job has no other running, whose lock that could have been.
+func (f *footprinter) mayHandle(err error) bool {
+	if f.isShared && isBlocked(err) && strings.HasPrefix(pgerr.From(err).Message, "could not obtain lock") {
+		f.own.TakeTurns()
+		return true
+	}
+	return !comesOfBatching(err)
+}
+
 // errContends ends a turn that must not have others beside it, and may have.
 var errContends = errors.New("sql: the job's batches must take turns")
 
@@ -301,7 +312,11 @@ func (r *bulkRunner) runBatch(ctx context.Context, batch *table.Batch, isAlone b
 		return 0, err
 	}
 	p.run.Statement.RunAs(batch)
+	f.settings = r.settings.Values
 	changed, failure := r.writeOpened(ctx, &p, false)
+	if failure == nil {
+		failure = f.checkSettings(r.Session)
+	}
 	if r.block.txn != nil && r.block.txn.HasDDL() {
 		return 0, pgerr.Unsupported("DDL in a bulk job")
 	}
