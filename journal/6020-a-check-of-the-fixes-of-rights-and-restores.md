@@ -13,3 +13,7 @@ Independent checks tried to break the rules of [6400](6400-a-view-or-code-acts-a
 | With `--etcd`, `DROP TABLE` hangs while most disks have no byte left. | A notary replaces its file, which takes a block. Read, not traced. | Open. To write in place, into a file that exists, should cure it. |
 | After a large refill of a parent, a `REPEATABLE READ` child gets 23503 or succeeds, where a small refill gives 40001. | Not traced. | Open |
 | A second fill of 96 kB rows after a savepoint gets 53200 on an idle node of 256MB. | Not traced. | Open |
+| An import succeeds after DDL on the copy alone. | `compareSchemas` skips the copy if the source is unchanged. | Open |
+| Rows never expire if the owner lacks `CONNECT` and a trigger uses `FETCH`. | `confirmPortal` lacks the exception for jobs. | Open |
+
+One lead was not traced. In 1 of 13 runs that paused two of three nodes again and again, with `--etcd` and on an overloaded machine, a `SELECT` had no answer 40 s after they woke. `6a23687c` showed that in none of 3.
