@@ -660,6 +660,7 @@ This page is generated. [README.md](README.md) says how.
 | [4985](4985-headlines-templates-and-rows-from-json.md) | Headlines, templates, and rows from JSON | current |
 | [4986](4986-one-rule-for-marks-and-advice.md) | One rule for the marks and the advice | current |
 | [5000](5000-encodings-day-first-dates-and-first-ranks.md) | Other encodings, day-first dates, and the first ranks | current |
+| [6714](6714-a-with-that-deletes-and-inserts.md) | Why a `WITH` that deletes and inserts can end otherwise than in PostgreSQL | current |
 
 ### Bugs that independent checks found
 
@@ -710,6 +711,7 @@ This page is generated. [README.md](README.md) says how.
 | [6706](6706-a-rows-literal-exchanged-day-and-month.md) | A row's literal exchanged day and month | current |
 | [6708](6708-listed-differences-gave-other-values.md) | Differences that the manual listed gave other values | current |
 | [6711](6711-an-upsert-ignored-its-argument.md) | An upsert's argument could not name a partial index | current |
+| [6712](6712-a-whole-row-lost-a-field-to-rollup.md) | A whole row lost a field to `ROLLUP` | current |
 
 ## Views, sequences and catalogs
 
@@ -767,6 +769,7 @@ This page is generated. [README.md](README.md) says how.
 | [6702](6702-statistics-mixed-databases.md) | Statistics and locks named the wrong database | current |
 | [6703](6703-a-new-index-counted-as-unused.md) | An index that came with its table had no grace | current |
 | [6704](6704-one-tables-statistics-sampled-all.md) | One table's statistics sampled every table | current |
+| [6713](6713-a-primary-key-forgot-its-include.md) | A primary key forgot its `INCLUDE`, and `template1` both existed and did not | current |
 
 ## Functions and triggers
 

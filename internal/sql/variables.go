@@ -63,6 +63,7 @@ func (v *variables) LastCommit() base.Timestamp  { return v.block.lastCommit }
 func (v *variables) Path() catalog.Path          { return v.settings.Planner.Path }
 
 func (v *variables) Location() *time.Location           { return v.settings.Planner.Zone }
+func (v *variables) Styles() datum.Styles               { return v.settings.Planner.Styles }
 func (v *variables) NewIndexGrace() time.Duration       { return v.settings.NewIndexGrace }
 func (v *variables) TransactionID() *base.Timestamp     { return &v.block.id }
 func (v *variables) Drawn() *system.Drawn               { return &v.drawn }

@@ -23,7 +23,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 		reflect.TypeFor[Routine]():  "Name Params Result Set Procedure Language Body Bound BodyUses Inline Overloaded Volatility Strict Definer Settings Private Executors Leakproof Parallel Cost Rows",
 		reflect.TypeFor[Trigger]():  "ID Name Events Columns Before EachRow Function BuiltIn Args EnabledAt Disabled Comment When Reads",
 		reflect.TypeFor[Enum]():     "Values",
-		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses Sound NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin LockedAs PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
+		reflect.TypeFor[Index]():    "ID Name Keys Include Listed Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses Sound NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin LockedAs PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
 		reflect.TypeFor[Key]():      "Expr Order Class Tokens",
 		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB Replication MemberOf Settings Defaults SequenceDefaults Verifier Grants",
 		reflect.TypeFor[Scope]():    "ACL OfDatabaseOwner Node Extensions",

@@ -34,6 +34,10 @@ type Index struct {
 
 	UniqueOptions
 
+	// Listed has the columns of a primary key's INCLUDE. Its index holds all columns anyway, so they are only shown.
+	// It is set only since wire.V8.
+	Listed []int `json:",omitempty"`
+
 	Comment           string `json:",omitzero"`
 	ConstraintComment string `json:",omitzero"`
 
@@ -283,6 +287,14 @@ func (ix *Index) routingClause(t *Table) string {
 	return ""
 }
 
+// Included returns the positions of the columns that an index's definition has under INCLUDE.
+func (ix *Index) Included(t *Table) []int {
+	if ix.Listed == nil {
+		return ix.Include
+	}
+	return slices.DeleteFunc(slices.Clone(ix.Listed), func(slot int) bool { return t.Columns[slot].Dropped })
+}
+
 // ColumnsDefinition returns the lists of an index's keys and included columns.
 func (ix *Index) ColumnsDefinition(t *Table, print func(*expr.Expr) string) string {
 	return ix.columnsDefinition(t, "", print)
@@ -294,9 +306,9 @@ func (ix *Index) columnsDefinition(t *Table, qualifier string, print func(*expr.
 		keys[i] = key.definition(qualifier, print)
 	}
 	text := "(" + strings.Join(keys, ", ") + ")"
-	if len(ix.Include) > 0 {
-		names := make([]string, len(ix.Include))
-		for i, position := range ix.Include {
+	if included := ix.Included(t); len(included) > 0 {
+		names := make([]string, len(included))
+		for i, position := range included {
 			names[i] = expr.QuoteIdentifier(t.ColumnName(position))
 		}
 		text += " INCLUDE (" + strings.Join(names, ", ") + ")"

@@ -102,7 +102,7 @@ func (ix *Index) ColumnNames(t *Table) (names []string) {
 	for _, key := range ix.Keys {
 		add(cmp.Or(labelOf(t, key.Expr), "expr"))
 	}
-	for _, position := range ix.Include {
+	for _, position := range ix.Included(t) {
 		add(t.ColumnName(position))
 	}
 	return names

@@ -84,6 +84,11 @@ const (
 	PublicName          = "public"
 )
 
+// IsReservedDatabase reports whether one of PostgreSQL's own has a name. No record can have it.
+func IsReservedDatabase(name string) bool {
+	return name == MaintenanceDatabase || name == "template0" || name == "template1"
+}
+
 // NewDatabase returns the record of a database, without an id.
 func NewDatabase(name string) *Table {
 	return &Table{Namespace: Cluster, Name: name, Scope: &Scope{ACL: ACL{Everyone: Connect}}}

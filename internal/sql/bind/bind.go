@@ -116,9 +116,11 @@ type Binder struct {
 	UsedLabels Labels
 
 	depth, repeatedNodes int
+	setsConfig           bool                      // a statement has called set_config so far
 	collated             map[*expr.Expr]string     // the values in a query that have a COLLATE
 	records              map[*expr.Expr][]Column   // see FieldsOf
 	spelled              map[*expr.Expr]spelledRow // the records that convert to a table's row
+	inWholeRow           map[*expr.Expr]bool       // see InWholeRow
 	readers              map[string][]recordReader // by name
 	inlining             []uint32                  // the routines whose bodies are being bound
 }

@@ -48,6 +48,7 @@ func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 
 func (s clauseBinder) builtinCall(name string, n *pg.FuncCall, args []*expr.Expr) (*expr.Expr, error) {
 	e, err := s.function(name, args)
+	s.setsConfig = s.setsConfig || name == "set_config" && s.isTransient() && s.Level != nil
 	if err == nil && (n.AggStar || n.AggDistinct || n.AggFilter != nil || n.AggOrder != nil) {
 		err = pgerr.New(pgerr.WrongObjectType, "%s is not an aggregate function", name)
 	}

@@ -101,7 +101,7 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 	var isNull *expr.Expr
 	if ref := n.GetColumnRef(); ref != nil {
 		var err error
-		if fields, isNull, err = s.wholeRow(ref).asValue(); err != nil {
+		if fields, isNull, err = s.asValue(s.wholeRow(ref)); err != nil {
 			return nil, err
 		}
 	}
@@ -116,11 +116,12 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 }
 
 // asValue returns the fields of the relation's whole row and, under an outer join, the condition that no row was found.
-func (r Relation) asValue() (fields []Column, isNull *expr.Expr, err error) {
+func (b *Binder) asValue(r Relation) (fields []Column, isNull *expr.Expr, err error) {
 	if r.Row != nil {
 		r.Columns = r.Row
 	}
 	fields = slices.DeleteFunc(slices.Clone(r.Columns), func(c Column) bool { return c.System })
+	b.noteWholeRow(fields)
 	switch {
 	case !r.Nullable || len(fields) == 0:
 		return fields, nil, nil
@@ -135,6 +136,26 @@ func (r Relation) asValue() (fields []Column, isNull *expr.Expr, err error) {
 	}
 	return fields, expr.NewAnd(nulls...), nil
 }
+
+// noteWholeRow gives the fields of a relation's whole row nodes of their own, by which InWholeRow knows them.
+func (b *Binder) noteWholeRow(fields []Column) {
+	if b.Level == nil {
+		return
+	} else if b.inWholeRow == nil {
+		b.inWholeRow = map[*expr.Expr]bool{}
+	}
+	for i, field := range fields {
+		if field.Merged == nil {
+			fields[i].Merged = field.Expr()
+			b.inWholeRow[fields[i].Merged] = true
+			column := &b.Columns[field.Slot]
+			column.InInnerWholeRow = column.InInnerWholeRow || column.Level != b.Level
+		}
+	}
+}
+
+// InWholeRow reports whether a node reads its column as a part of a relation's whole row.
+func (b *Binder) InWholeRow(column *expr.Expr) bool { return b.inWholeRow[column] }
 
 // wholeRow returns the relation that t or t.* stands for, or one without columns.
 func (s clauseBinder) wholeRow(ref *pg.ColumnRef) Relation {

@@ -223,7 +223,7 @@ func (s clauseBinder) recordOr(n *pg.Node) (_ *expr.Expr, err error) {
 	}
 	if ref := n.GetColumnRef(); ref != nil {
 		relation := s.wholeRow(ref)
-		if fields, row.isNull, err = relation.asValue(); err != nil {
+		if fields, row.isNull, err = s.asValue(relation); err != nil {
 			return nil, err
 		}
 		row.isRelation = true

@@ -86,6 +86,8 @@ type ColumnInfo struct {
 	Collation      string   // empty for the default one
 	Level          *Level   // the query that has it
 	Fields         []Column // if it holds records
+
+	InInnerWholeRow bool // a subquery reads it as a part of a whole row
 }
 
 // NewColumn returns the ID of a new column of the current query.

@@ -226,7 +226,7 @@ func (a *alterer) adoptIndex(c constraint) error {
 		return nil
 	}
 	a.table.Indexes = slices.Delete(a.table.Indexes, at, at+1)
-	return a.setPrimaryKey(&catalog.Index{Name: ix.Name, Keys: ix.Keys, Routing: ix.Routing, BucketWidth: ix.BucketWidth, Unique: true, Constraint: true, Primary: true})
+	return a.setPrimaryKey(&catalog.Index{Name: ix.Name, Keys: ix.Keys, Include: ix.Include, Routing: ix.Routing, BucketWidth: ix.BucketWidth, Unique: true, Constraint: true, Primary: true})
 }
 
 func (a *alterer) dropConstraint(name string, cascade bool) error {

@@ -12,9 +12,6 @@ import (
 	"ledgerline/internal/sql/plan"
 )
 
-// reservedDatabases are the names that PostgreSQL's own have.
-var reservedDatabases = []string{catalog.MaintenanceDatabase, "template0", "template1"}
-
 // databaseOptions has the values, in lower case, that say what is so already.
 var databaseOptions = map[string][]string{
 	"template": {"template0", "template1"}, "encoding": {"utf8", "utf-8", "unicode"}, "locale_provider": {"libc"},

@@ -56,7 +56,7 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 		for i := range copied.Keys {
 			copied.Keys[i].Expr = moved(copied.Keys[i].Expr)
 		}
-		for _, slot := range ix.Include {
+		for _, slot := range ix.Included(source) {
 			copied.Include = append(copied.Include, slots[slot])
 		}
 		if !ix.Primary {

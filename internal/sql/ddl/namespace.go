@@ -61,7 +61,7 @@ func (c *Context) newObject(name catalog.Name) *catalog.Table {
 // checkScopeName refuses the name of a new namespace or database.
 func (c *Context) checkScopeName(name catalog.Name) error {
 	switch taken := c.Schema().Has(name); {
-	case name.Namespace == catalog.Cluster && (taken || slices.Contains(reservedDatabases, name.Local)):
+	case name.Namespace == catalog.Cluster && (taken || catalog.IsReservedDatabase(name.Local)):
 		return pgerr.New(pgerr.DuplicateDatabase, "database %q already exists", name)
 	case name.Namespace == catalog.Cluster:
 	case strings.HasPrefix(name.Local, "pg_"), name.Local == "ledgerline":

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -335,6 +336,9 @@ func (b *tableBuilder) deferLastKey(initially bool) error {
 func (b *tableBuilder) setPrimaryKey(index *catalog.Index) error {
 	if b.primaryKey != nil {
 		return errSecondPrimaryKey(b.table)
+	}
+	if b.Env.Version >= wire.V8 {
+		index.Listed = index.Include
 	}
 	b.primaryKey, index.Include = index, nil // it holds every column anyway
 	return nil

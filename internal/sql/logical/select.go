@@ -235,6 +235,7 @@ func (b *Builder) group(c *clauses, input Node) (Node, error) {
 		g.addKey(key)
 		if !c.inEverySet(position) { // it no longer has the values of its column
 			g.node.IDs[position] = b.binder.NewColumnOf("", key.Type, key)
+			g.partial = append(g.partial, g.node.IDs[position])
 		}
 	}
 	for _, call := range c.groupings {
@@ -277,6 +278,7 @@ type grouping struct {
 	node      *Aggregate
 	computed  map[int]bool // the columns that are computed from the groups
 	dependent []int        // the columns of tables that are grouped by their primary keys
+	partial   []int        // the IDs of the keys that some grouping set lacks
 	err       error
 }
 
@@ -290,6 +292,25 @@ func (g *grouping) addKey(key *expr.Expr) {
 
 func (g *grouping) hasPrimaryKey(scan *Scan) bool {
 	return every(scan.Table.Primary().Columns(), func(slot int) bool { return slices.Contains(g.node.IDs, scan.IDs[slot]) })
+}
+
+// keyFor returns the ID of the key that a node reads. A whole row keeps its fields in a set that lacks them, so it reads no such key.
+func (g *grouping) keyFor(node *expr.Expr) (id int, found bool) {
+	for i, key := range g.node.Keys {
+		if node.Equal(key) && !(g.binder.InWholeRow(node) && slices.Contains(g.partial, g.node.IDs[i])) {
+			return g.node.IDs[i], true
+		}
+	}
+	return 0, false
+}
+
+// isPartOfInnerRow reports whether a subquery's whole row would get a key's NULL for one of its fields.
+func (g *grouping) isPartOfInnerRow(arg *expr.Expr) bool {
+	if len(g.partial) == 0 || arg.Op != expr.Column || !g.binder.Columns[arg.Index].InInnerWholeRow {
+		return false
+	}
+	id, found := g.keyFor(arg)
+	return found && slices.Contains(g.partial, id)
 }
 
 func (g *grouping) rewriteAll(exprs []*expr.Expr) {
@@ -306,8 +327,11 @@ func (g *grouping) rewrite(e *expr.Expr) *expr.Expr {
 		if node.Op == expr.Const || g.err != nil {
 			return node
 		}
-		if i := slices.IndexFunc(g.node.Keys, node.Equal); i >= 0 {
-			return expr.NewColumn(g.node.IDs[i], node.Type)
+		if id, found := g.keyFor(node); found {
+			return expr.NewColumn(id, node.Type)
+		}
+		if node.Op == expr.Subquery && slices.ContainsFunc(node.Args, g.isPartOfInnerRow) {
+			g.err = pgerr.Unsupported("a whole row in a subquery, if a grouping set lacks one of its columns,")
 		}
 		if node.Op != expr.Column {
 			return nil

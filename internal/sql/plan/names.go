@@ -132,6 +132,10 @@ func FindDatabase(schema *catalog.Schema, name string) (*catalog.Table, error) {
 	if found := schema.Database(name); found != nil {
 		return found, nil
 	}
+	if catalog.IsReservedDatabase(name) {
+		return nil, pgerr.Unsupported("this use of PostgreSQL's own database %q", name).
+			WithHint("Its name is only reserved. Use the database %q, or one of your own.", catalog.MainDatabaseName)
+	}
 	return nil, pgerr.New(pgerr.InvalidCatalogName, "database %q does not exist", name)
 }
 

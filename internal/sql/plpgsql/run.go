@@ -349,7 +349,7 @@ func keepsValue(from, to datum.Type) bool {
 	case from.Elem().IsInteger():
 		return to.Elem().IsInteger() || to.Elem().IsString() || to.Kind == datum.Numeric
 	}
-	return from.Kind == to.Kind || to.Elem().IsString()
+	return from.Kind == to.Kind && to.Mod == 0 || to.Elem().IsString()
 }
 
 // addToSet runs RETURN NEXT and RETURN QUERY.

@@ -14,7 +14,7 @@ func indexColumns(t *catalog.Table, index *catalog.Index) (columns []catalog.Col
 	for i, key := range index.Keys {
 		columns = append(columns, catalog.Column{Name: names[i], Type: key.Expr.Type})
 	}
-	for _, position := range index.Include {
+	for _, position := range index.Included(t) {
 		columns = append(columns, catalog.Column{Name: names[len(columns)], Type: t.Columns[position].Type})
 	}
 	return columns
@@ -59,7 +59,7 @@ func (s *snapshot) fillIndexes(w *writer) {
 			}
 		}
 		add(r.oid, uint32(r.table.ID), len(r.columns), len(index.Keys), index.Unique && !index.Exclusion, index.Primary, s.schema.Invalid(index) == "",
-			slices.Concat(keyNumbers(index), attributeNumbers(index.Include)), collations, classes, options,
+			slices.Concat(keyNumbers(index), attributeNumbers(index.Included(r.table))), collations, classes, options,
 			s.stored(r.table, expressions...), s.stored(r.table, index.Predicate), index.NullsNotDistinct, !index.Deferrable, index.Exclusion)
 	}
 }
@@ -75,7 +75,7 @@ func (s *snapshot) indexDefinition(r *relation, column int, pretty bool) string 
 	case column < 0 || column > len(r.columns):
 		return ""
 	case column > len(index.Keys):
-		return expr.QuoteIdentifier(r.table.ColumnName(index.Include[column-1-len(index.Keys)]))
+		return expr.QuoteIdentifier(r.table.ColumnName(index.Included(r.table)[column-1-len(index.Keys)]))
 	}
 	return index.Keys[column-1].Element(func(e *expr.Expr) string { return s.print(e, r.table, pretty) })
 }
