@@ -86,16 +86,20 @@ type blockState struct {
 	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
 	spills      *change.Spills                    // nil until txn spills: see spill.go
 	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
+	called      []*calledJob                      // see called_jobs.go
 	edits       []publicationEdit                 // those of detached that are about publications
 	channels    channelActions                    // of txn
 	beforeDDL   []func(context.Context) error     // run before its DDL commits
 	ddlText     string                            // of the DDL that txn has run
 	privileged  bool                              // txn has run a statement as a superuser
+	claims      map[claim]struct{}                // of txn's DDL: see standing_rights.go
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
 	lapses    uint64           // of the node's lease, when txn began
 	statement *table.Statement // the one that is running
+
+	owesSnapshot bool // see noteParsed
 }
 
 type savepoint struct {
@@ -107,6 +111,7 @@ type savepoint struct {
 	locks    lockMark
 	portals  uint64 // how many portals the session had started
 	detached int    // how many such jobs the block had
+	called   int    // and how many calledJobs
 	channels int    // and how many channelActions
 	charged  int    // to the session's memory
 }
@@ -133,7 +138,7 @@ func (b *txnBlock) checkWritable(command string) error {
 	if b.readOnly || b.txn.ReadsPast() {
 		return pgerr.New(pgerr.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
 	}
-	if len(b.detached) > 0 {
+	if len(b.detached) > 0 || b.hasBulkJob() {
 		return errDetachedInBlock
 	}
 	return nil
@@ -270,7 +275,7 @@ func (b *txnBlock) commitTxn(ctx context.Context) error {
 func (b *txnBlock) rollbackWrites() {
 	if b.txn != nil {
 		b.txn.Rollback()
-		b.txn, b.ddlText, b.privileged = nil, "", false
+		b.txn, b.ddlText, b.privileged, b.claims = nil, "", false, nil
 	}
 	b.keepChannelActions(0)
 	b.catalogs, b.firstSchema = nil, nil // they belong to its snapshot
@@ -318,10 +323,14 @@ func (b *txnBlock) commit(ctx context.Context) error {
 	if err := b.completeHeldCursors(ctx); err != nil {
 		return b.rollback(err)
 	}
+	wrote := b.committed || b.hasWritten()
 	if err := b.commitWrites(ctx); err != nil {
 		return b.rollback(err)
 	}
 	if err := b.beginDetached(ctx); err != nil {
+		return b.rollback(err)
+	}
+	if err := b.beginCalled(ctx, wrote || len(b.detached) > 0); err != nil {
 		return b.rollback(err)
 	}
 	b.portals.holdCursors()
@@ -511,7 +520,7 @@ func (b *txnBlock) pushSavepoint(name string) error {
 		return err
 	}
 	b.savepoints = append(b.savepoints, savepoint{
-		name: name, charged: bytes, writes: writes, detached: len(b.detached), channels: len(b.channels.list),
+		name: name, charged: bytes, writes: writes, detached: len(b.detached), called: len(b.called), channels: len(b.channels.list),
 		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(), locks: b.locks.mark(),
 	})
 	return nil
@@ -543,7 +552,7 @@ func (b *txnBlock) returnTo(ctx context.Context, at int) {
 	b.portals.closeSince(to.portals + 1)
 	b.txn.RollbackTo(to.writes)
 	b.releaseUndoneStages(ctx)
-	b.detached = b.detached[:to.detached]
+	b.detached, b.called = b.detached[:to.detached], b.called[:to.called]
 	b.edits = slices.DeleteFunc(b.edits, func(e publicationEdit) bool { return e.position >= to.detached })
 	b.keepChannelActions(to.channels)
 	b.advisory.RollbackTo(to.advisory)

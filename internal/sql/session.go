@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/contain"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/querystats"
@@ -38,9 +39,10 @@ type Session struct {
 	large      largeReservation
 	tally      querystats.Tally
 	calls      callStack
-	running    []*Portal     // the client's, and then those of the routines that it has called
-	began      time.Time     // see statementTime
-	spent      time.Duration // on the next statement, by earlier calls: see statementTimer
+	running    []*Portal      // the client's, and then those of the routines that it has called
+	begun      []change.JobID // the jobs that the client's statement has begun before its commit: see called_jobs.go
+	began      time.Time      // see statementTime
+	spent      time.Duration  // on the next statement, by earlier calls: see statementTimer
 
 	internal     bool            // see Login
 	countsAs     uint32          // the role under which its statements are recorded
@@ -53,6 +55,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	if s.settings, err = e.startingSettings(login, params); err != nil {
 		return nil, err
 	}
+	s.settings.FollowRole(s.isSuperuser)
 	s.notices = notifier{client, &s.settings}
 	s.memory = preparedMemory{e.preparedQuota.Account(preparedAllowance), e.preparedQuota}
 	s.statements = statementSet{byName: map[string]*Statement{}, memory: &s.memory}
@@ -163,7 +166,7 @@ func (s *Session) Sync(ctx context.Context) (err error) {
 	ctx, timer := s.startTimer(ctx)
 	defer timer.stop()
 	if s.block.kind == explicit {
-		return s.openBound(ctx, nil)
+		return s.beforeAnswer(ctx)
 	}
 	s.block.period++
 	return s.block.endImplicit(ctx)

@@ -38,11 +38,14 @@
 //   - clock.relays: It asks the time quorum through a relay, however small the cluster is.
 //   - clock.two-relays: Its group has two relays, as beyond 128 nodes.
 //   - clock.stand-still: Its time stays where it was when this was first on, as when the time quorum is ahead of its sample.
+//   - clock.leap, clock.no-step: It puts the time quorum 3.6 s ahead, once, as a new epoch can. As the timekeeper it does not
+//     follow that, as if there were none.
 //   - clock.long-lead: It reads keys 30 ms ahead of a snapshot whose round is under way, as if that were very slow.
 //   - clock.stepped: Its wall clock steps forward by 50 ms.
 //   - clock.wall-ahead, clock.wall-at-end: Set from the start: a cold start finds the wall clock two hours fast, or a
 //     second short of the last timestamp.
 //   - clock.wide: Its uncertainty interval is 30 ms wider on each side, as after a slow probe.
+//   - clock.far: Its Earliest is 50 ms behind, and no message raises it, as if all had come over a slow link.
 //   - clock.very-wide: The same by 500 ms, which outlasts a commit even on a slow machine.
 //   - txn.delay-comparison: It does not compare the shards that it holds with their partners, and so serves none of them.
 //   - txn.await-silent-gateways: It recovers nothing of a gateway that does not answer, so a commit that a test holds stays
@@ -85,6 +88,7 @@
 //   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - table.spill-early: Its transactions count as half full at five rows, and its loads commit 16 rows at a time.
 //   - bulk.small-batches: A batch of a bulk job takes at most four rows.
+//   - bulk.impatient: A bulk job gives up after two turns that lack memory.
 //   - table.confirm-first: Its writes have the time confirmed before their first call, as under format version 6.
 //   - table.keep-rows: Its blocks hand no row on before their prepares.
 //   - table.never-plain: None of its transactions counts as plain, so each statement and commit looks for the rare cases.
@@ -128,6 +132,8 @@
 //   - sql.no-snapshot-wait: the wait until a snapshot that outlasts its statement has passed
 //   - txn.no-commit-wait: the wait until a commit's timestamp has passed
 //   - shard.no-read-marks: a commit's place above the reads of its keys
+//   - shard.no-release-mark, table.trust-first-round: a commit's place above a wait: for a row lock whose holder commits
+//     nothing, and for anything outside the shards
 //   - shard.no-leader-lease: the leader's read lease
 //   - disk.trust-cache: writing the end of each log again at a start; the loss shows after disk.fail-sync
 //   - raftlog.no-fsync: syncing the Raft log, except for its disk epochs; the loss shows when every node is killed under
@@ -158,6 +164,7 @@
 //     again.
 //   - clock.following: The timekeeper is about to give the time quorum other members.
 //   - clock.sealed: The node has sealed an epoch of the time quorum, and has not written the next.
+//   - lease.renewed: etcd has granted or extended the node's lease.
 //   - lease.unconfirmed: Too few nodes confirmed the time for a statement, which asks again.
 //   - table.objecting: A write met a possible duplicate in a unique index that was being validated, and is about to commit
 //     with an objection.
@@ -199,6 +206,7 @@
 //   - shard.before-prepare: A call has arrived.
 //   - shard.after-prepare: A call's prepare results are committed, and not yet sent.
 //   - shard.shared: A replica applies a commit that it shares with other shards.
+//   - store.committing: A replica is about to store what it has applied.
 //   - store.discarding: The store is about to delete a shard's part of a dropped index.
 //   - shard.validation-scan: A commit that read a dropped index scans a page, which has its view of the store.
 //   - backfill.scan, backfill.load, backfill.ingest, shard.ingested, backfill.verify, backfill.duplicates: The steps of a
