@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/pgnames"
 	"ledgerline/internal/schema/catalog"
@@ -136,15 +138,15 @@ var routineFunctions = []function{
 		return choose[any](t.Routine.Procedure, nil, c.schema.Returns(t.Routine, c.namer))
 	}, ofProcedure(func(p *procedure) []datum.Type { return p.result }))},
 	{"pg_get_functiondef(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
-		if c.showsReturn(t) {
-			return c.schema.BoundDefinition(t, c.schema.FullNamer)
-		}
 		shown, r := *t, *t.Routine
 		shown.Routine, r.Body = &r, c.bodyOf(t)
+		if c.showsReturn(t) {
+			return c.schema.BoundDefinition(&shown, c.schema.FullNamer)
+		}
 		return c.schema.RoutineDefinition(&shown, c.schema.FullNamer)
 	}, constant(nil))},
 	{"pg_get_function_sqlbody(oid) text", ofRoutine(func(c call, t *catalog.Table) any {
-		return choose[any](c.showsReturn(t), "RETURN "+strings.TrimPrefix(t.Routine.Body, "SELECT "), nil)
+		return choose[any](c.showsReturn(t), "RETURN "+strings.TrimPrefix(c.qualifiedBody(t), "SELECT "), nil)
 	}, constant(nil))},
 	{"pg_function_is_visible(oid) bool", ofRoutine(func(c call, t *catalog.Table) any { return c.schema.Find(c.path, "", "", t.Name) == t.FullName() }, constant(true))},
 	{"pg_get_triggerdef(oid, ?bool) text", func(c call) (any, error) {
@@ -275,10 +277,31 @@ func (s *snapshot) showsReturn(t *catalog.Table) bool {
 
 // bodyOf returns prosrc, which a dump has unless it showsReturn.
 func (s *snapshot) bodyOf(t *catalog.Table) string {
-	if marked := bind.MarkedBody(s.schema, t.Routine); marked != t.Routine.Body && !s.showsReturn(t) {
+	r := *t.Routine
+	r.Body = s.qualifiedBody(t)
+	if marked := bind.MarkedBody(s.schema, &r); marked != r.Body && !s.showsReturn(t) {
 		return marked
 	}
-	return t.Routine.Body
+	return r.Body
+}
+
+// qualifiedBody returns a RETURN body with a schema for each name in a literal. Format 6 stored some without, and a
+// dump's string would look for those on its caller's path.
+func (s *snapshot) qualifiedBody(t *catalog.Table) string {
+	body := t.Routine.Body
+	if !t.Routine.Bound || !strings.Contains(body, "'") {
+		return body
+	}
+	stored, err := syntax.Parse(body)
+	if err != nil {
+		return body
+	}
+	tree := proto.CloneOf(stored)
+	logical.QualifyLiterals(s.schema, s.schema.HomeOf(t), tree)
+	if qualified, err := syntax.Deparse(tree); err == nil && !proto.Equal(tree, stored) {
+		return qualified
+	}
+	return body
 }
 
 // addRoutineDependencies adds what pg_dump needs to put routines in order.
