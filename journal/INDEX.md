@@ -52,6 +52,7 @@ This page is generated. [README.md](README.md) says how.
 | [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | Transactions, isolation and locks |
 | [1750](1750-table-locks-on-a-fast-path.md) | Table locks: a fast path in memory, a record in etcd, and the schema lease as the fence | Transactions, isolation and locks |
 | [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | Transactions, isolation and locks |
+| [6100](6100-a-bulk-job-keeps-a-footprint.md) | A bulk job keeps a footprint, and has its statement's result or fails | Transactions, isolation and locks |
 | [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | Foreign keys and constraints |
 | [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | Foreign keys and constraints |
 | [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | Hot rows and skew |
@@ -163,6 +164,7 @@ This page is generated. [README.md](README.md) says how.
 | [4785](4785-what-is-left-of-p4-for-an-index-change.md) | The exceptions to P4 that an index change still has, and a way out of each | open. This is reasoning from [1033](1033-what-a-schema-change-waits-for.md), [2762](2762-a-write-leaves-a-doubt.md) and [2763](2763-start-again-as-often-as-it-must.md). No code was tried |
 | [4820](4820-the-fixed-cost-of-a-schema-change.md) | The fixed cost of a schema change | current |
 | [6012](6012-an-absent-key-counts-only-in-a-live-index.md) | An absent key counts only in an index that still gets writes | current |
+| [6803](6803-a-committed-duplicate-may-fail-a-build.md) | A duplicate that was committed during a unique build may fail it | current |
 
 ### Bugs that independent checks found
 
@@ -270,6 +272,13 @@ This page is generated. [README.md](README.md) says how.
 | [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
 | [4781](4781-leave-idle-priority-by-changing-threads.md) | Work leaves idle priority by moving to another thread, and keeps to a container's quota | current. It changes [1980](1980-idle-priority-with-a-yield.md) |
 | [4784](4784-more-timer-slack.md) | A node's timer slack is 1.5 ms | current. It changes [91](091-wake-fewer-threads.md) and [1941](1941-the-path-from-socket-to-shard.md) |
+| [6120](6120-a-job-delays-only-itself.md) | A job delays only itself | current |
+
+### Bugs that independent checks found
+
+| Entry | Title | Status |
+|--:|---|---|
+| [6121](6121-a-slow-bulk-job-stopped-all-writes.md) | A slow bulk job stopped all writes | current |
 
 ## Migrations and DDL in blocks
 
@@ -289,6 +298,9 @@ This page is generated. [README.md](README.md) says how.
 | [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) | A COPY ends at a new primary index that nothing explains | current |
 | [4831](4831-a-key-for-an-empty-table.md) | An empty table gets its primary key without a job | current. It adds to [4820](4820-the-fixed-cost-of-a-schema-change.md) |
 | [4981](4981-generated-columns.md) | Stored generated columns | current |
+| [6200](6200-list-what-is-harmless.md) | Compare definitions by listing what is harmless | current |
+| [6201](6201-rows-and-ddl-in-either-order.md) | A block's rows and its DDL act together, in either order | current |
+| [6210](6210-a-backfill-shuts-out-older-writers.md) | A backfill shuts out the writers from before its ALTER TABLE | current |
 
 ### Bugs that independent checks found
 
@@ -427,6 +439,14 @@ This page is generated. [README.md](README.md) says how.
 | [3552](3552-a-skipped-create-index-took-no-lock.md) | A block whose CREATE INDEX was skipped kept no writer out | current |
 | [3603](3603-dropping-a-key-waits-for-a-locked-row.md) | Dropping a primary key waits for a locked row | current |
 | [6015](6015-an-upsert-judged-a-row-from-before-a-rewrite.md) | An upsert judged a row from before a rewrite | current |
+| [6202](6202-an-old-ttl-deleted-a-blocks-rows.md) | An old ttl deleted a block's rows | current |
+| [6203](6203-a-dropped-cascade-deleted-a-blocks-rows.md) | A dropped cascade deleted a block's rows | current |
+| [6204](6204-a-waiting-writer-missed-a-trigger.md) | A waiting writer missed a block's trigger | current |
+| [6205](6205-a-restore-had-half-a-block.md) | A restore had a block's rows without its DDL | current |
+| [6211](6211-a-backfill-missed-an-open-transaction.md) | A backfill missed the row of an open transaction | current |
+| [6212](6212-a-later-cascade-ran-for-an-open-deletion.md) | A later cascade ran for an open deletion | current |
+| [6220](6220-a-panic-after-the-commit-point.md) | A panic after the commit point reported a failed block | current |
+| [6221](6221-a-complete-copy-reported-an-error.md) | A batched COPY reported an error after its last commit | current |
 
 ## Time
 
@@ -443,10 +463,11 @@ This page is generated. [README.md](README.md) says how.
 | [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
 | [4402](4402-a-timeline-between-the-clocks.md) | One timeline converts between cluster time and the wall clock | current |
 | [4701](4701-hold-no-lock-across-a-round.md) | Hold no lock across a round of the time quorum | current |
-| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current |
+| [4702](4702-mark-reads-by-key.md) | Mark reads by key, and run the commit wait beside replication | current; [6300](6300-a-commit-follows-what-it-waited-for.md) limits the early timestamp |
 | [4703](4703-ask-two-relays.md) | Ask two relays in a large cluster | current |
 | [4704](4704-let-slow-rounds-mean-fewer.md) | In a large cluster, let slow rounds mean fewer calls | current. [4910](4910-a-read-waited-for-its-round.md) lets the ration rise while the members answer quickly |
 | [4910](4910-a-read-waited-for-its-round.md) | Shorten the wait for a round in a large cluster | current. It adds to [4704](4704-let-slow-rounds-mean-fewer.md) |
+| [6300](6300-a-commit-follows-what-it-waited-for.md) | A commit follows all that passed while it waited | current |
 
 ### Bugs that independent checks found
 
@@ -481,9 +502,12 @@ This page is generated. [README.md](README.md) says how.
 | [3391](3391-a-lease-ends-by-its-holders-clock-too.md) | A lease ends by its holder's clock too | current |
 | [3422](3422-a-frozen-node-called-itself-ready.md) | A frozen node called itself ready | current |
 | [3506](3506-a-lease-was-renewed-by-a-time-that-stood-still.md) | A lease was renewed by a time that stood still | current |
-| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current |
+| [3550](3550-a-commit-ends-by-its-nodes-clock-too.md) | A commit ends by its node's clock too | current; [6310](6310-count-a-lease-from-elapsed-time.md) mends what it left |
 | [4700](4700-a-kept-snapshot-must-have-passed.md) | A snapshot that outlasts its statement must have passed | current |
 | [4866](4866-a-timekeeper-that-nobody-reaches-resigns.md) | A timekeeper that nobody reaches resigns | current |
+| [6301](6301-a-snapshot-had-an-update-that-was-waiting.md) | A snapshot had an update that was still waiting | current |
+| [6302](6302-a-waiter-preceded-the-holder-of-its-advisory-lock.md) | A waiter committed before the holder of its advisory lock | current |
+| [6310](6310-count-a-lease-from-elapsed-time.md) | A lease is counted from the time that has elapsed | current |
 
 ## Transactions, isolation and locks
 
@@ -518,6 +542,8 @@ This page is generated. [README.md](README.md) says how.
 | [4941](4941-bulk-jobs-commit-their-cursors.md) | A bulk job's batch is the whole statement on one page of rows, and commits its cursor | current |
 | [6001](6001-bound-the-calls-of-an-advisory-lock.md) | A request for an advisory lock takes a bounded number of calls | current |
 | [6005](6005-one-rule-of-who-blocks-whom.md) | One rule says who blocks whom among advisory locks | current |
+| [6100](6100-a-bulk-job-keeps-a-footprint.md) | A bulk job keeps a footprint, and has its statement's result or fails | current |
+| [6110](6110-a-called-job-begins-with-the-commit.md) | A job that a function asks for begins with the commit | current |
 
 ### Bugs that independent checks found
 
@@ -576,6 +602,21 @@ This page is generated. [README.md](README.md) says how.
 | [6006](6006-an-upgrade-was-taken-for-a-deadlock.md) | An upgrade of an advisory lock was taken for a deadlock | current |
 | [6007](6007-the-order-of-a-queue-gave-a-deadlock.md) | The order of an advisory queue gave a deadlock | current |
 | [6008](6008-a-lost-advisory-lock-fenced-no-write-to-etcd.md) | A lost advisory lock fenced no write to etcd | current |
+| [6101](6101-a-bulk-job-saw-its-own-cascade.md) | A bulk job saw its own cascade | current |
+| [6102](6102-a-bulk-job-changed-its-meaning.md) | A bulk job changed its meaning after DDL | current |
+| [6103](6103-a-bulk-job-fired-statement-triggers-for-each-batch.md) | A bulk job fired statement triggers for each batch | current |
+| [6104](6104-a-bulk-job-read-its-whole-list-for-each-batch.md) | A bulk job read its whole list for each batch | current |
+| [6105](6105-a-bulk-jobs-tasks-fought-over-a-counter.md) | A bulk job's tasks fought over a counter | current |
+| [6106](6106-the-console-hid-what-a-job-had-changed.md) | The console hid what a bulk job had changed | current |
+| [6111](6111-a-refused-statement-ran-its-bulk-job.md) | A refused statement ran its bulk job | current |
+| [6112](6112-a-cancelled-statement-left-its-bulk-job-running.md) | A cancelled statement left its bulk job running | current |
+| [6122](6122-a-handler-took-the-end-of-a-turn.md) | A trigger's handler took the end of a job's turn for an error | current |
+| [6123](6123-a-full-disk-stopped-a-bulk-delete.md) | A full disk stopped a bulk DELETE | current |
+| [6124](6124-expired-rows-stayed-for-good.md) | Expired rows stayed for good | current |
+| [6125](6125-a-bulk-job-retried-one-row-for-ever.md) | A bulk job retried one row for ever | current |
+| [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
+| [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
+| [6802](6802-a-late-request-confirmed-a-lost-lock.md) | A late copy of a request confirmed a lost lock | current |
 
 ## Foreign keys and constraints
 
@@ -607,6 +648,7 @@ This page is generated. [README.md](README.md) says how.
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
 | [6014](6014-a-child-missed-its-parent-across-a-reindex.md) | A child missed its parent across a `REINDEX` | current |
+| [6213](6213-a-replaced-key-ran-no-action.md) | A foreign key that was replaced during a statement ran no action | current |
 
 ## Hot rows and skew
 
@@ -846,6 +888,7 @@ This page is generated. [README.md](README.md) says how.
 | [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
 | [6000](6000-a-newer-postgresql-refuses-more.md) | A newer PostgreSQL refuses more changes, and a test took that for an answer | current |
 | [6705](6705-a-row-could-not-be-told-from-null.md) | `OLD IS DISTINCT FROM NULL` was a syntax error | current |
+| [6715](6715-a-dump-could-mean-another-object.md) | A dump could mean another sequence or function | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -893,6 +936,7 @@ This page is generated. [README.md](README.md) says how.
 | [3650](3650-a-retried-copy-skipped-a-conversion.md) | A COPY that ran again skipped a conversion | superseded in part: [4152](4152-a-copy-ends-at-an-unexplained-primary-index.md) replaces its test for a conversion |
 | [6010](6010-a-failed-discard-all-leaked-a-session.md) | A failed `DISCARD ALL` gave a session to the next client | current |
 | [6016](6016-a-bound-write-followed-a-later-search-path.md) | A bound write followed a later `search_path` | current |
+| [6306](6306-notifications-came-out-of-order.md) | Notifications came in another order than their commits | current |
 | [6709](6709-a-listener-missed-a-notification.md) | A listener in another encoding missed a notification | current |
 | [6710](6710-a-write-in-another-encoding-was-not-retried.md) | A lone write in another encoding was not run again | current |
 
@@ -903,7 +947,8 @@ This page is generated. [README.md](README.md) says how.
 | [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | current |
 | [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | superseded in part by [4100](4100-the-feed-sends-writes.md) and [4101](4101-positions-and-ids-in-the-feed-rise.md) |
 | [4100](4100-the-feed-sends-writes.md) | The feed sends writes, and not just outcomes | current |
-| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current |
+| [4101](4101-positions-and-ids-in-the-feed-rise.md) | Positions and ids in the feed rise | current; [6303](6303-commits-lie-on-a-grid-and-leave-room.md) changes the positions of changes |
+| [6303](6303-commits-lie-on-a-grid-and-leave-room.md) | Commits lie on a grid, and leave room for their changes | current |
 
 ### Bugs that independent checks found
 
@@ -930,6 +975,17 @@ This page is generated. [README.md](README.md) says how.
 | [3512](3512-a-rewrite-sends-no-dropped-column.md) | A rewrite sends no column that its block has dropped | superseded by [4100](4100-the-feed-sends-writes.md) |
 | [4500](4500-a-check-of-the-feed-and-of-panics.md) | An independent check of transcripts, panics and advisory locks | current |
 | [5040](5040-no-row-moves-between-the-parts-of-a-feed.md) | No row moves between the parts of a feed | current |
+| [6304](6304-debezium-skipped-changes.md) | Debezium skipped changes after a restart | current |
+| [6603](6603-a-fill-arrived-apart.md) | A fill reached the feed late, under a later definition, or without its truncation | current |
+| [6610](6610-a-truncation-arrived-after-its-transaction.md) | A truncation arrived after the rest of its transaction | current |
+| [6611](6611-a-write-had-a-later-schema-or-label.md) | A write arrived under its schema's later name, or with a later label | current |
+| [6612](6612-a-recurring-row-stopped-a-subscriber.md) | A row that recurred within a statement stopped a subscriber | current |
+| [6613](6613-a-first-copy-missed-a-new-column.md) | A first copy missed a new column's values | current |
+| [6614](6614-a-subscription-left-out-a-table.md) | A subscription silently left out a table | current |
+| [6615](6615-a-cancelled-publication-had-changed.md) | A cancelled change of a publication had taken effect | current |
+| [6616](6616-a-slot-outlived-its-database.md) | A slot outlived its database | current |
+| [6617](6617-a-copy-of-the-past-stopped-a-subscriber.md) | `copy_as_of` stopped a subscriber of all tables | current |
+| [6620](6620-a-unique-value-passes-between-parts.md) | A unique value that passes between the parts of a feed can stop a subscriber | current |
 
 ## Backups, restores and undo
 
@@ -942,6 +998,8 @@ This page is generated. [README.md](README.md) says how.
 | [4983](4983-a-chain-outlives-its-oldest-files.md) | A chain outlives its oldest files | current |
 | [5001](5001-one-table-is-restored-in-a-schema-of-its-own.md) | One table is restored in a schema of its own | current |
 | [5002](5002-a-design-for-increments-across-ddl.md) | A design for increments across DDL | current |
+| [6500](6500-go-on-only-when-the-earlier-try-cannot-act.md) | Go on only when the earlier try can no longer act | current |
+| [6510](6510-a-copy-must-read-back-like-its-source.md) | A tool succeeds only when its copy reads back like the source | current |
 
 ### Bugs that independent checks found
 
@@ -1034,6 +1092,19 @@ This page is generated. [README.md](README.md) says how.
 | [3660](3660-a-moment-had-the-counter-of-a-later-turn.md) | A moment had the counter of a later turn | superseded by [4250](4250-a-restore-has-the-definitions-of-its-moment.md) |
 | [3662](3662-a-dump-lacked-an-extension-for-a-wrapper.md) | A dump lacked an extension for a wrapper | superseded by [4301](4301-a-database-has-the-extensions-made-in-it.md) |
 | [4520](4520-a-check-of-restores-and-upgrades.md) | A check of restores, undo and the upgrade from format 6 | current |
+| [6501](6501-a-paused-node-undid-a-finished-restore.md) | A paused node brought deleted rows back, and set a sequence back, after a restore | current |
+| [6502](6502-overlapping-runs-spoiled-a-chain-in-a-bucket.md) | Overlapping runs spoiled a chain in a bucket | current |
+| [6503](6503-a-removed-old-node-wrote-under-the-new-format.md) | A removed node of the old release wrote under the new format | current |
+| [6504](6504-a-restore-did-not-say-how-to-resume.md) | A restore did not say how to go on after a new increment | current |
+| [6511](6511-a-dump-and-its-ttl.md) | A dump with a ttl lost rows here, and its table in PostgreSQL | current |
+| [6512](6512-a-users-dump-silently-lacked-a-table.md) | A user's dump silently lacked a table | current |
+| [6513](6513-an-import-succeeded-with-another-schema.md) | An import succeeded with another schema than its source's | current |
+| [6514](6514-an-import-compared-the-wrong-text.md) | An import did not compare generated columns, and never ended with large floats | current |
+| [6515](6515-a-restore-gave-default-privileges.md) | A restore gave default privileges, and took REPLICATION away | current |
+| [6516](6516-the-tools-ran-a-users-overload.md) | import and restore ran a user's overload as the superuser | current |
+| [6517](6517-an-import-and-newer-sources.md) | An import broke the writes of PostgreSQL 18, and its check missed MERGE | current |
+| [6518](6518-one-profiles-keys-went-to-anothers-store.md) | One profile's keys went to another profile's store | current |
+| [6519](6519-a-spinning-sequence-is-restored-late.md) | A sequence that spins is restored in its next lap | current |
 
 ## Raft and its log
 
@@ -1202,6 +1273,7 @@ This page is generated. [README.md](README.md) says how.
 | [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
 | [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
 | [1770](1770-found-a-cluster-only-on-request.md) | A cluster is founded only on request | current |
+| [6800](6800-the-time-quorum-notarizes-etcd.md) | The time quorum notarizes the operator's etcd | current |
 
 ### Bugs that independent checks found
 
@@ -1230,10 +1302,11 @@ This page is generated. [README.md](README.md) says how.
 | [2435](2435-a-second-cluster-joined-the-first.md) | The founders of a second cluster joined the first | current |
 | [2436](2436-a-copied-address-restarted-a-sound-node.md) | A copied --advertise restarted a sound node | current |
 | [2810](2810-former-members-never-asked-a-drained-node.md) | Former members never asked a drained node | current |
-| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current |
+| [3002](3002-peers-and-shards-remember-etcd.md) | Peers and shards remember the operator's etcd too | current, but its proof is wrong: see [6800](6800-the-time-quorum-notarizes-etcd.md) |
 | [3003](3003-a-lone-node-joined-a-cluster.md) | A node that was meant to be alone joined a cluster | current |
 | [3551](3551-a-node-was-lost-while-etcd-had-three-voters.md) | The simulation lost a node for good while etcd had three voters | current |
-| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | current |
+| [6011](6011-an-old-etcd-repeated-a-sequence.md) | An old copy of the operator's etcd repeated a sequence's values | superseded by [6800](6800-the-time-quorum-notarizes-etcd.md), whose mark covers every write |
+| [6801](6801-one-node-alone-remembered-ddl.md) | One node alone remembered confirmed DDL | current |
 
 ## The storage engine and bulk loads
 
@@ -1250,6 +1323,17 @@ This page is generated. [README.md](README.md) says how.
 | [1900](1900-keep-the-layout-and-put-memory-in-front.md) | Keep the store's layout: the newest versions go in memory, and history goes in bulk | current |
 | [1902](1902-sweep-garbage-in-key-order.md) | Sweep garbage in key order, paid for by the writes, and compact where it pays | current |
 | [4940](4940-spill-into-new-indexes.md) | Fill an empty table of any size by spilling into new, private indexes | current |
+| [6600](6600-size-changes-no-answer.md) | A fill acts as the small statement would, or gets 54000 | current |
+
+### Bugs that independent checks found
+
+| Entry | Title | Status |
+|--:|---|---|
+| [6601](6601-a-second-fill-replaced-rows.md) | A second fill replaced the first one's rows | current |
+| [6602](6602-a-fill-checked-a-deferred-key.md) | A fill checked a deferred foreign key in the middle of its statement | current |
+| [6604](6604-a-fill-got-40001-without-a-rival.md) | A fill got 40001 without a rival, and gave it to others | current |
+| [6605](6605-an-insert-failed-a-backup.md) | A plain insert failed a backup | current |
+| [6606](6606-empty-tables-refused-ordinary-loads.md) | Empty tables refused ordinary loads | current |
 
 ## The network
 
@@ -1394,6 +1478,7 @@ This page is generated. [README.md](README.md) says how.
 | [5060](5060-name-the-culprit.md) | Nodes measure themselves, and a survey names the culprit | current, but for `slow` and the exit status, which [5066](5066-five-incidents.md) has |
 | [5065](5065-where-a-statements-time-goes.md) | Each connection adds up its waits, and each minute keeps a weighted few | current |
 | [5066](5066-five-incidents.md) | Five incidents, and what makes a node slow | current. It replaces two rows of [5060](5060-name-the-culprit.md): when the cluster is degraded, and where `slow` is |
+| [6400](6400-a-view-or-code-acts-as-its-present-owner.md) | A view or code acts with its present owner's rights, and an unknown owner has none | current |
 
 ### Bugs that independent checks found
 
@@ -1425,6 +1510,23 @@ This page is generated. [README.md](README.md) says how.
 | [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
+| [6401](6401-an-expiry-ran-a-users-trigger-as-the-superuser.md) | An expiry ran a user's trigger as the superuser | current |
+| [6402](6402-a-loaded-view-read-any-table.md) | A view that was loaded for a user read any table | current |
+| [6403](6403-a-superuser-lifted-the-check-of-a-view.md) | A superuser lifted the check of a user's view | current |
+| [6404](6404-a-restore-ran-a-dropped-users-code.md) | A restore ran a dropped user's code as the superuser | current |
+| [6405](6405-a-restore-refreshed-a-users-view.md) | A restore refreshed a user's view as the superuser | current |
+| [6406](6406-an-import-opened-a-definer-function.md) | An import opened a SECURITY DEFINER function to everyone | current |
+| [6407](6407-an-expiry-ignored-search-path.md) | An expiry ignored the database's search_path | current |
+| [6408](6408-an-old-snapshot-preceded-the-right.md) | An old snapshot showed rows from before the right to them | current |
+| [6409](6409-a-former-owner-kept-its-grants.md) | A former owner kept its grants | current |
+| [6410](6410-ddl-needed-no-usage.md) | DDL and enums needed no USAGE of the schema | current |
+| [6411](6411-a-block-granted-a-lost-table.md) | An open block granted a table that it had lost | current |
+| [6412](6412-a-fill-locked-a-parent.md) | A fill locked a parent that its user might not use | current |
+| [6413](6413-a-user-set-a-superusers-setting.md) | A user set what only a superuser may | current |
+| [6414](6414-a-cursor-read-on-after-a-revoke.md) | A cursor read on after a REVOKE | current |
+| [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
+| [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
+| [6804](6804-the-image-and-the-unit.md) | The image had no root certificates, and the unit stopped with its worker | current |
 
 ## Fault tests and the checker
 

@@ -333,6 +333,7 @@ func (s *privateStatement) applyDDL(env *expr.Env, schema *catalog.Schema, notic
 	edit := s.block.editPrivately(env.Context, schema)
 	c := s.ddlContext(env, edit, notice)
 	c.SettingValue, c.Parameters, c.Variables = s.variables.clauseValue, s.portal.target.Parameters, s.portal.target.query.variables
+	c.Text = s.portal.target.query.text
 	tree := s.portal.target.query.tree
 	if s.isRoleChange(tree, schema) {
 		command, err := s.changeRoles(edit, tree, notice)
@@ -455,6 +456,9 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	if err := b.restage(ctx); err != nil {
 		return err
 	}
+	if err := b.validateDeferred(ctx); err != nil {
+		return err
+	}
 	for _, step := range b.beforeDDL {
 		if err := step(ctx); err != nil {
 			return err
@@ -484,6 +488,7 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	fault.Reach("sql.committing-ddl")
 	c := schemaChange{jobs: b.jobs()}
 	if _, commits := t.Payload(); !commits {
+		b.mayHaveCommitted = true // the job needs nothing more of the session
 		_, err := c.runJob(ctx, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
 			id, _, err := jobs.Commit(ctx, text, t, schema)
 			return id, err

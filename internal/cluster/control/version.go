@@ -18,7 +18,8 @@ import (
 // that has not been removed supports it, because two etcd transactions exclude
 // each other: a node registers only if the version is still the one that it
 // checked, and the version rises only if no node has registered since the
-// registry was read.
+// registry was read. A removed node may still be running. It cannot load a
+// later version of the catalog, since each has a StampOp.
 const (
 	versionKey = "cluster-version"
 
@@ -52,6 +53,7 @@ func (p *Plane) FollowVersion(ctx context.Context, dir string) {
 				continue
 			}
 			if err := wire.Supported().Check("the cluster", version); err != nil {
+				fault.Reach("control.left-behind")
 				p.failed <- err
 				stop()
 				return
@@ -68,15 +70,16 @@ func (p *Plane) FollowVersion(ctx context.Context, dir string) {
 // RaiseVersion campaigns for the role that raises the cluster version to the newest that all nodes
 // support. It returns once the version is this binary's newest, so it costs nothing outside an
 // upgrade. A node that is down holds the version back until removed reports true for it, and
-// removed must never change that answer.
-func (p *Plane) RaiseVersion(ctx context.Context, removed func(base.NodeID) bool) {
+// removed must never change that answer. A removed node first loses the role publisher, in which
+// it would write the catalog's versions itself, without the fields that it does not know.
+func (p *Plane) RaiseVersion(ctx context.Context, removed func(base.NodeID) bool, publisher string) {
 	if p.Version() >= p.self.Version {
 		return
 	}
 	defer async.Spawn(func(ctx context.Context) {
 		p.Lead(ctx, "upgrade", func(ctx context.Context, _ Term) {
 			for async.Sleep(ctx, p.ScaleInterval(upgradeInterval)) {
-				if err := p.tryRaiseVersion(ctx, removed); err != nil {
+				if err := p.tryRaiseVersion(ctx, removed, publisher); err != nil {
 					slog.Debug("could not raise the cluster version", "error", err)
 				}
 			}
@@ -88,7 +91,7 @@ func (p *Plane) RaiseVersion(ctx context.Context, removed func(base.NodeID) bool
 
 // tryRaiseVersion is safe on any node at any time. The role only spares etcd
 // from having every node read the registry.
-func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) bool) error {
+func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) bool, publisher string) error {
 	registry, err := p.Get(ctx, nodesPrefix, clientv3.WithPrefix())
 	if err != nil {
 		return err
@@ -106,10 +109,37 @@ func (p *Plane) tryRaiseVersion(ctx context.Context, removed func(base.NodeID) b
 	if common <= current {
 		return nil
 	}
+	var leader roleRecord
+	key := rolesPrefix + publisher
+	found, err := p.getJSON(ctx, key, &leader)
+	if err != nil {
+		return err
+	}
+	sameTerm := clientv3.Compare(clientv3.Value(key), "=", encode(leader))
+	if !found {
+		sameTerm = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	}
+	if leader.Node != 0 && removed(leader.Node) { // another candidate takes the role before the next try
+		_, err := p.Txn(ctx).If(sameTerm).Then(putJSON(key, roleRecord{Number: leader.Number})).Commit()
+		return err
+	}
 	fault.Reach("control.raise-version")
 	unchanged := clientv3.Compare(clientv3.ModRevision(nodesPrefix), "<", registry.Header.Revision+1).WithPrefix()
-	_, err = p.Txn(ctx).If(unchanged, versionIs(current)).Then(putJSON(versionKey, common)).Commit()
+	_, err = p.Txn(ctx).If(unchanged, sameTerm, versionIs(current)).Then(putJSON(versionKey, common)).Commit()
 	return err
+}
+
+// StampOps bounds what a StampOp takes of a transaction's operations: one, and one for each level of its nesting.
+const StampOps = 1 + int(wire.Newest+1-wire.V7)
+
+// StampOp returns the write that gives a key the cluster version as its value, from wire.V8 on. etcd chooses the
+// value, since this node's Version may lag behind that of a node which has asked for the rest of the transaction.
+func StampOp(key string) clientv3.Op {
+	var otherwise []clientv3.Op
+	for v := wire.V8; v <= max(wire.Supported().Newest, wire.V8); v++ {
+		otherwise = []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{versionIs(v)}, []clientv3.Op{putJSON(key, v)}, otherwise)}
+	}
+	return otherwise[0]
 }
 
 func versionIs(v wire.Version) clientv3.Cmp {

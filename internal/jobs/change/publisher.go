@@ -114,7 +114,7 @@ func (p *publisher) prepare(ctx context.Context) error {
 
 // gather adds the waiting proposals to the batch, in order of arrival.
 func (p *publisher) gather(batch []*proposal, limit int) []*proposal {
-	size, ops := batch[0].job.transitionBytes(p.schema), 1+batch[0].job.transitionOps()
+	size, ops := batch[0].job.transitionBytes(p.schema), catalog.FixedOps+batch[0].job.transitionOps()
 	for more := true; more && len(batch) < limit && size < batchBytes; {
 		select {
 		case next := <-p.proposals:
@@ -201,7 +201,7 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 				edit.SetFoundedBefore7()
 			}
 		}
-		formers, err := p.formers(ctx, edit, now.Latest)
+		formers, err := p.formers(ctx, edit, moved, now.Latest)
 		if err != nil {
 			return moved, err
 		}

@@ -15,7 +15,7 @@ var harmlessFields = strings.Fields(`
 	.Comment .Revision .Alteration .Sequence.Comment .Columns.Comment .Columns.Sequence.Comment .Triggers.Comment
 	.Checks.Comment .Checks.State .ForeignKeys.Comment .ForeignKeys.State .ForeignKeys.Losses .ForeignKeys.Index
 	.Indexes.Name .Indexes.Comment .Indexes.ConstraintComment .Indexes.Invisible .Indexes.ReadableAt .Indexes.Losses
-	.Indexes.Sound .Indexes.RoutedBy`)
+	.Indexes.Sound .Indexes.RoutedBy .Indexes.Precursors.ID .Indexes.Precursors.From .Indexes.Precursors.Until`)
 
 // Reflection finds every stored field of a definition, also one that is added later, and changes it by itself.
 func TestAChangeToAnyFieldIsHarmfulUnlessItIsListed(t *testing.T) {

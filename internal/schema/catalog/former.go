@@ -19,6 +19,9 @@ type Former struct {
 	At base.Timestamp
 	// Job has reserved the subject, unless it is 0. A job may take several versions to install one transaction's DDL.
 	Job int64 `json:",omitzero"`
+	// ReservedAt is below the commit of the rows of that job's transaction, or 0 if it has no commit point. It needs no
+	// format version, since an earlier release only reads these records.
+	ReservedAt base.Timestamp `json:",omitzero"`
 
 	// Object is nil if there was no object with that id.
 	ObjectID TableID `json:",omitzero"`
@@ -85,6 +88,7 @@ func (s *Schema) forBackup(id TableID) *Table {
 	for _, ix := range t.Indexes {
 		if bare := *ix; ix.State.Reads() && !ix.Hidden && ix.Replaces == 0 {
 			bare.ID, bare.Origin, bare.ReadableAt, bare.Round, bare.Losses = 0, 0, 0, 0, 0
+			bare.Precursors = nil
 			listed.Indexes = append(listed.Indexes, &bare)
 		}
 	}
