@@ -602,6 +602,7 @@ This page is generated. [README.md](README.md) says how.
 | [6006](6006-an-upgrade-was-taken-for-a-deadlock.md) | An upgrade of an advisory lock was taken for a deadlock | current |
 | [6007](6007-the-order-of-a-queue-gave-a-deadlock.md) | The order of an advisory queue gave a deadlock | current |
 | [6008](6008-a-lost-advisory-lock-fenced-no-write-to-etcd.md) | A lost advisory lock fenced no write to etcd | current |
+| [6018](6018-a-check-of-the-fixes-of-locks-and-keys.md) | A check of the fixes of advisory locks, keys and `DISCARD ALL` | current |
 | [6101](6101-a-bulk-job-saw-its-own-cascade.md) | A bulk job saw its own cascade | current |
 | [6102](6102-a-bulk-job-changed-its-meaning.md) | A bulk job changed its meaning after DDL | current |
 | [6103](6103-a-bulk-job-fired-statement-triggers-for-each-batch.md) | A bulk job fired statement triggers for each batch | current |
@@ -648,6 +649,7 @@ This page is generated. [README.md](README.md) says how.
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [3368](3368-a-late-deferral-left-no-mark.md) | A late SET CONSTRAINTS hid a given-up value | current |
 | [6014](6014-a-child-missed-its-parent-across-a-reindex.md) | A child missed its parent across a `REINDEX` | current |
+| [6019](6019-a-fill-escaped-a-key-that-was-made-immediate.md) | A fill escaped a foreign key that was made immediate | current |
 | [6213](6213-a-replaced-key-ran-no-action.md) | A foreign key that was replaced during a statement ran no action | current |
 
 ## Hot rows and skew
@@ -1595,6 +1597,7 @@ This page is generated. [README.md](README.md) says how.
 | [5030](5030-a-check-of-every-changed-fault-test.md) | A check of every fault test that has changed since `e213b35d` | current |
 | [5031](5031-the-last-fault-check-of-the-redesigns.md) | The last fault check of the redesigns | current |
 | [5032](5032-the-full-ci-and-the-old-reproductions.md) | The full CI, the reproductions of earlier bugs, and the stress cases | current |
+| [6090](6090-a-check-of-the-tests-changed-for-format-8.md) | A check of the tests that have changed since `6a23687c` | current |
 
 ### Bugs that independent checks found
 
