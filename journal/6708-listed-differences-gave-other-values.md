@@ -15,3 +15,5 @@ An independent check showed that some lines of the list of rare cases were silen
 | A default ignored `IntervalStyle` | Stored expressions were not styled | A statement styles its defaults |
 
 The tests are the scripts `same_values`, whose answers are PostgreSQL's, and `changed_zone`.
+
+An independent check found that the moved column lost an outer join's NULL, if it read no column of its own. Such a column now stays beneath the join.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 )
@@ -34,17 +35,21 @@ func (s *Statement) firesTriggers(a action) bool {
 // An actionRunner runs the actions of one statement.
 type actionRunner struct {
 	*Statement
-	unchecked int              // the position of the first write that may have made a duplicate
-	written   []*catalog.Table // from there on, up to the position listed
-	listed    int
-	acting    *foreignKey // whose action has begun last in this round
-	waited    bool        // AFTER triggers have waited before some round
+	unchecked  int              // the position of the first write that may have made a duplicate
+	written    []*catalog.Table // from there on, up to the position listed
+	listed     int
+	acting     *foreignKey // whose action has begun last in this round
+	waited     bool        // AFTER triggers have waited before some round
+	firesEarly bool        // in this round
+	judged     int         // the position up to which holdsTriggers has looked
+	holds      bool        // see holdsTriggers
 }
 
 // run runs the actions of one round.
 func (r *actionRunner) run(ctx context.Context, actions []action) error {
 	r.acting = nil
 	waiting, err := r.triggersWait(ctx, actions)
+	r.firesEarly = waiting
 	if err == nil && (waiting || slices.ContainsFunc(actions, r.firesTriggers)) {
 		err = r.actInTurns(ctx, actions)
 	}
@@ -63,10 +68,30 @@ func (r *actionRunner) triggersWait(ctx context.Context, actions []action) (bool
 		return false, nil
 	}
 	waiting, err := r.Triggers().AreWaiting(r.txn.buffer.Len())
+	if waiting && !r.holds && err == nil {
+		err = r.holdsTriggers(ctx)
+	}
+	waiting = waiting && !r.holds
 	if waiting && !r.waited && err == nil {
 		r.waited, err = true, r.checkUnique(ctx, r.unchecked)
 	}
 	return waiting, err
+}
+
+// holdsTriggers keeps the AFTER triggers until the statement's end, once it has removed a key under RESTRICT or NO ACTION.
+// Those are checked after the actions, and an earlier trigger could remove the child for which they must refuse.
+func (r *actionRunner) holdsTriggers(ctx context.Context) error {
+	b, from := &r.txn.buffer, max(r.judged, r.start)
+	r.judged = b.Len()
+	var references []catalog.Reference
+	for _, t := range r.writtenTables(from) {
+		references = append(references, r.schema.ReferencesTo(t.ID)...)
+	}
+	return r.eachKey(ctx, references, func(fk *foreignKey) error {
+		removals, err := fk.removalsIn(b, from, r.judged, func(a catalog.Action) bool { return !changesChildren(a) })
+		r.holds = r.holds || slices.ContainsFunc(removals, func(removed removal) bool { return !r.txn.nesting.made(removed.position) })
+		return err
+	})
 }
 
 // checkBefore refuses the duplicates that earlier writes, other than an action's own, have made in its table. If the
@@ -133,15 +158,19 @@ func (r *actionRunner) actInTurns(ctx context.Context, actions []action) error {
 	t := &turnTaker{actionRunner: r}
 	defer t.close()
 	var turns []*turn
-	for i, a := range actions {
-		changes := func(r removal) bool { return changesChildren(a.fk.actionFor(r)) }
-		changing := slices.DeleteFunc(slices.Clone(a.removals), func(r removal) bool { return !changes(r) })
-		actions[i].removals = slices.DeleteFunc(a.removals, changes)
+	for _, a := range actions {
+		changing := slices.DeleteFunc(slices.Clone(a.removals), func(r removal) bool { return !changesChildren(a.fk.actionFor(r)) })
 		found, err := t.find(ctx, action{a.fk, changing}, nil)
-		if err != nil {
+		if pgerr.Is(err, pgerr.OutOfMemory) && !slices.ContainsFunc(actions, r.firesTriggers) {
+			r.holds = true // nothing has been done, and without turns no child needs to be kept
+			return nil
+		} else if err != nil {
 			return err
 		}
 		turns = append(turns, found...)
+	}
+	for i, a := range actions {
+		actions[i].removals = slices.DeleteFunc(a.removals, func(r removal) bool { return changesChildren(a.fk.actionFor(r)) })
 	}
 	slices.SortStableFunc(turns, func(a, b *turn) int { return cmp.Compare(a.removals[0].position, b.removals[0].position) })
 	for _, next := range turns {
@@ -212,8 +241,10 @@ func (t *turnTaker) charge(bytes int) error {
 
 // take runs one turn.
 func (t *turnTaker) take(ctx context.Context, next *turn) error {
-	if err := t.Triggers().BeforeAction(next.removals[0].position); err != nil {
-		return err
+	if t.firesEarly {
+		if err := t.Triggers().BeforeAction(next.removals[0].position); err != nil {
+			return err
+		}
 	}
 	if err := next.search.noteNewChildren(); err != nil {
 		return err

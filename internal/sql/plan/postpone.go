@@ -143,7 +143,7 @@ func (x *postponer) selectList(node *logical.Project, s setting) *logical.Projec
 	for i, e := range merged.Exprs {
 		id := merged.IDs[i]
 		canMove := !slices.Contains(lateral, id) && (!s.nullable || passesNulls(e, own))
-		follows := canMove && x.followsSetting(e) && !slices.ContainsFunc(merged.Exprs, x.isUnsteady)
+		follows := canMove && (!s.nullable || readsAny(e, own)) && x.followsSetting(e) && !slices.ContainsFunc(merged.Exprs, x.isUnsteady)
 		if !follows && (!canMove || !e.MayFail() || !readsAny(e, own) || !runsOnShards(e) && !x.movesCostly(id, e)) {
 			rest.IDs, rest.Exprs = append(rest.IDs, id), append(rest.Exprs, e)
 			continue
