@@ -225,6 +225,9 @@ func lockAtTheEndOfARewrite(f *fixture) {
 
 // waitForAWidenedRow has a statement get a row that its own definition of the table does not allow.
 func waitForAWidenedRow(f *fixture) {
+	// A statement that has its time confirmed beside its lock may have to start again, and then has the new definition.
+	f.bystander.SetFault("table.confirm-first", true)
+	defer f.bystander.SetFault("table.confirm-first", false)
 	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
 	for _, test := range []struct {
 		command, set, statement string
