@@ -13,6 +13,7 @@ Unless the DDL is [harmless](6200-list-what-is-harmless.md):
 1. It takes its lock at once on a table whose rows the block has written or locked, or has read if it has written anything (`lockRedefined`). To count every read would lock for a tool that only looks before it alters. The parent of a dropped foreign key counts as changed.
 2. Every table in which the block has written or locked rows is offline from before the commit until every node has the DDL (`Withheld`). So the rows are no longer seen before the block's new columns and constraints either.
 3. A statement that is granted a lock in such a table waits until that is online (`awaitWithheld`). Functions, and the statements of triggers, are looked up as they are called, so it then meets the new ones.
+   A write also starts again if the block has altered one of its relations without using that, and so without its lock (`checkInstalled`).
 
 ## Options
 
@@ -20,7 +21,7 @@ Unless the DDL is [harmless](6200-list-what-is-harmless.md):
 |---|---|
 | A longer list of changes that withhold | A waiter has its plan already. In an earlier trial 6 of 11 cases were right, and 9 with the lock. |
 | Start the waiter again, with no lock | It would spare the deadlock. But an insert between the DDL and the commit waits for no row, and would miss both the backfill and the trigger. |
-| Start it again in step 3 | `SELECT ... FOR UPDATE` may have sent rows, and would get 40001 where PostgreSQL goes on. To wait is enough, since the lock covers what a plan has copied. |
+| Start every waiter again in step 3 | `SELECT ... FOR UPDATE` may have sent rows, and would get 40001 where PostgreSQL goes on. To wait is enough, since the lock covers what a plan has copied. |
 | Make the block mixed, and take all due locks | An index on another table would then block writers. Above `READ COMMITTED` it would also scan the table and fail for writes that PostgreSQL allows. |
 
 Dropped, truncated and filled tables are offline themselves, and temporary ones are nobody else's. So those changes withhold nothing: to move rows from a staging table into a busy one must not interrupt the busy one.
@@ -31,6 +32,6 @@ Writers of the table wait from the DDL to its install. One that already waits fo
 
 ## What is left
 
-A waiter keeps its plan for a table that the block has altered and not used. So one statement that waits for the block's row in one table, and writes the other in a `WITH`, can fire a trigger that the block has dropped there.
+A waiter whose node is so slow that it learns of its lock only after the install does not know that it has waited. It keeps its plan for a relation that the block has altered and not used.
 
-`TestAWaitingWriterMeetsABlocksRowsAndItsDDL` crosses twelve changes with written and locked rows and both orders, against PostgreSQL. `TestABlocksRowsAreNotSeenBeforeItsDDL` and `TestHarmlessDDLAfterWorkOnRowsKeepsNoWriterOut` guard the two sides.
+`TestAWaitingWriterMeetsABlocksRowsAndItsDDL` crosses thirteen changes with written and locked rows and both orders, against PostgreSQL. `TestABlocksRowsAreNotSeenBeforeItsDDL` and `TestHarmlessDDLAfterWorkOnRowsKeepsNoWriterOut` guard the two sides.

@@ -38,7 +38,7 @@ const (
 	restartWaited
 	// A new plan reads tables where the last did not, since a view has been replaced.
 	restartNeedsTime
-	// A write has had to read while its transaction had commit dependencies, has lost an index or a key that it
+	// A write has had to read while its transaction had commit dependencies, has lost a definition that it
 	// relied on, or has missed the rows of a writer from before an ALTER TABLE.
 	restartWrite
 	// A statement has had the time confirmed beside its reads or locks, and its snapshot has proved too old.
@@ -109,7 +109,7 @@ func (s *Session) markWrite(mark *writeMark) {
 // which has consumed its rows: only its copyLoader can supply them again.
 func (s *Session) mayWriteAgain(r *statementRun, failure error) bool {
 	isReason := errors.Is(failure, table.ErrDependent) || errors.Is(failure, table.ErrIndexDropped) ||
-		errors.Is(failure, table.ErrKeyReplaced) || errors.Is(failure, table.ErrMissedStraggler)
+		errors.Is(failure, table.ErrKeyReplaced) || errors.Is(failure, table.ErrRedefined) || errors.Is(failure, table.ErrMissedStraggler)
 	return isReason && r.until == stepAnswer && s.canReturnTo(&r.write.session)
 }
 

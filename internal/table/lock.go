@@ -293,7 +293,7 @@ func (s *Statement) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, l
 	locked, err := s.txn.lock(ctx, locks, wait, limit)
 	if err == nil {
 		s.grants.note(locks, locked, s.snapshot)
-		err = s.txn.awaitWithheld(ctx, locks)
+		err = s.awaitWithheld(ctx, locks)
 	}
 	return locked, err
 }

@@ -72,8 +72,8 @@ type lockedTable catalog.TableID
 
 func (lockedTable) Error() string { return "table: another session has locked a table" }
 
-// checkTableLocks is called under the hold of an attempt. A table can lack its lock
-// if a foreign key that is newer than the statement has had its action run.
+// checkTableLocks is called under the hold of an attempt. Statements take these locks, and this makes sure
+// that no row commits without one.
 func (s *session) checkTableLocks(written *writeset.Buffer) error {
 	if s.tableLocks == nil {
 		return nil

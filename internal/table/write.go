@@ -86,6 +86,9 @@ func (s *Statement) Finish(ctx context.Context) error {
 		return err
 	}
 	err := s.finishUpdates(ctx)
+	if err == nil && s.awaitedInstall {
+		err = s.checkInstalled()
+	}
 	if err == nil && s.spill.loader != nil {
 		err = s.endSpill(ctx)
 	}

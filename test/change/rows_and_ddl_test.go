@@ -38,6 +38,8 @@ func TestAWaitingWriterMeetsABlocksRowsAndItsDDL(t *testing.T) {
 		{derive + before, function("derive", "NEW.w := 3 * NEW.v"), update},
 		{note + after, function("note", "INSERT INTO log (v) VALUES (-NEW.v)"), update},
 		{note + after, "ALTER TABLE log ALTER n SET DEFAULT 2", update},
+		{derive + "CREATE TABLE log (v int, w int); CREATE TRIGGER g BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION derive()", "DROP TRIGGER g ON log",
+			"WITH u AS (" + update + " RETURNING v) INSERT INTO log TABLE u"},
 		{child, "ALTER TABLE child DROP CONSTRAINT k", "UPDATE t SET id = 9 WHERE id = 1"},
 		{child, "ALTER TABLE child DROP CONSTRAINT k", "DELETE FROM t WHERE id = 1"},
 		{"", "ALTER TABLE t ALTER v SET DEFAULT 6", "UPDATE t SET v = DEFAULT WHERE id = 1"},

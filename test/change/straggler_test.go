@@ -1,9 +1,11 @@
 package change
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -110,6 +112,25 @@ func TestWhoGivesWayWhenAStragglerMeetsABackfill(t *testing.T) {
 	first.Release()
 	f.admin.Do("SELECT ledgerline.wait_job(max(id)) FROM ledgerline.jobs WHERE statement LIKE 'UPDATE%'")
 	f.wantRows("SELECT count(*), count(f) FROM t", "5|5")
+}
+
+// A query cannot be told from ordinary traffic, which must fail no writer.
+func TestKnownBugAClientsLoopMissesAWriterThatCommitsBeforeItsFirstUpdate(t *testing.T) {
+	f := startEmpty(t)
+	writer := f.owner.Connect()
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 3)")
+	writer.Do("BEGIN; INSERT INTO t VALUES (2, 5)")
+	f.admin.Do("ALTER TABLE t ADD b int")
+	listed := f.admin.Rows("SELECT id FROM t")
+	_ = writer.Try("COMMIT") // it may fail
+	for _, id := range listed {
+		f.admin.Do("UPDATE t SET b = a WHERE id = " + id)
+	}
+	var bug error
+	if missed := f.admin.Int("SELECT count(*) FROM t WHERE b IS NULL"); missed > 0 {
+		bug = fmt.Errorf("the backfill has missed %d rows", missed)
+	}
+	knownbug.Expect(t, bug)
 }
 
 func TestAStatementRunsTheActionOfAKeyThatIsReplacedMeanwhile(t *testing.T) {
