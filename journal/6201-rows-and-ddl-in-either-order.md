@@ -26,6 +26,8 @@ Unless the DDL is [harmless](6200-list-what-is-harmless.md):
 
 Dropped, truncated and filled tables are offline themselves, and temporary ones are nobody else's. So those changes withhold nothing: to move rows from a staging table into a busy one must not interrupt the busy one.
 
+A review found that a deferred foreign key could make the commit wait for a parent while the child was offline, in a deadlock that no search sees. So a block that withholds tables runs its deferred checks first (`TestABlockWaitsForADeferredParentBeforeItsTablesGoOffline`).
+
 ## Cost
 
 Writers of the table wait from the DDL to its install. One that already waits for the block's rows deadlocks with it, as in PostgreSQL. A block with rows and harmful DDL takes two more schema versions, during which its tables are offline: milliseconds, or a lease period if a node fails just then.

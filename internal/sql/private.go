@@ -456,6 +456,15 @@ func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
 	if err := b.restage(ctx); err != nil {
 		return err
 	}
+	if err := b.validateDeferred(ctx); err != nil {
+		return err
+	}
+	// A deferred check may wait for a row. With the tables offline, no search for deadlocks would see who waits for those.
+	if len(b.txn.Withheld()) > 0 {
+		if err := b.setConstraints(ctx, nil, false); err != nil {
+			return err
+		}
+	}
 	for _, step := range b.beforeDDL {
 		if err := step(ctx); err != nil {
 			return err

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
@@ -21,9 +21,9 @@ import (
 // That is right only while no statement has relied on its end, as a backfill of the new column does. Such
 // a statement is a sweep. Sweeps and stragglers exclude each other through marks, which are keys on one shard:
 //
-//  1. A sweep waits until every node has the change, and then leaves the mark of the column that it assigns, or of the
-//     table that it scans. So the mark is above the first write of every straggler. A node remembers that, and leaves
-//     each mark once for each change.
+//  1. A sweep leaves the mark of the column that it assigns, or of the table that it scans. Once every node has the
+//     change, which is so when the ALTER TABLE returns, the mark is above the first write of every straggler. A node
+//     remembers such a mark, and does not leave it again.
 //  2. A straggler's commit checks that no mark of what has changed is newer than its first write, or else gets 40001.
 //     So a straggler that commits is below the mark. It leaves a mark too.
 //  3. A sweep whose snapshot is below its mark looks for a straggler's mark above the snapshot. If there is one,
@@ -31,8 +31,16 @@ import (
 //
 // A sweep may take these steps before it runs or afterwards. Afterwards, the stragglers whose locks it has waited for can commit.
 //
-// So a change that no sweep follows fails nobody. Only the time of a mark matters. Marks are never deleted, since a
-// straggler may be of any age.
+// So a change that no sweep follows fails nobody, but for a straggler that is older than maxStraggling. That bound
+// lets later statements do without the marks and their shard. Only the time of a mark matters, and none is deleted.
+
+const (
+	maxStraggling = time.Hour
+	// sweepWindow is how long after a change sweeps leave marks. It has ample room for the leases of a straggler's first write and commit.
+	sweepWindow = 2 * maxStraggling
+	// settlePatience is how long a sweep waits to learn that every node has the change. A dead node takes a lease.
+	settlePatience = 50 * time.Millisecond
+)
 
 // A Sweep says that a statement relies on the end of those who wrote a table before a change to it.
 type Sweep struct {
@@ -47,12 +55,6 @@ const (
 	WholeSource   = -2 // it does so for any other purpose, and may be copying it
 	stragglerSlot = -3
 )
-
-// sweepMarks is what a node remembers of the marks that it has left.
-type sweepMarks struct {
-	left sync.Map      // a Sweep to the timestamp of its mark
-	turn chan struct{} // is taken to leave some, so that a crowd of statements commits them once
-}
 
 // maxMarkAttempts bounds the commits of one set of marks. A second try follows a new leader or a new lease.
 const maxMarkAttempts = 8
@@ -80,6 +82,9 @@ func (s *Statement) MarkSweeps(ctx context.Context, sweeps []Sweep, followsReads
 	t := s.txn
 	for _, sweep := range sweeps {
 		if t.straggles(sweep.Table, s.schema.Published()) { // in PostgreSQL all its statements would precede the change
+			continue
+		}
+		if hasNoStragglers(s.schema.Published().TableByID(sweep.Table), s.snapshot) {
 			continue
 		}
 		marked, err := t.db.markOnce(ctx, sweep, sweeps)
@@ -115,6 +120,10 @@ func (db *DB) MarkSweeps(ctx context.Context, sweeps []Sweep) error {
 	return nil
 }
 
+func hasNoStragglers(table *catalog.Table, at base.Timestamp) bool {
+	return at > table.RedefinedAt.Add(sweepWindow) || fault.On("table.stragglers-expired")
+}
+
 // straggles reports whether the transaction has written a table before its last harmful change.
 func (t *Txn) straggles(id catalog.TableID, published *catalog.Schema) bool {
 	return slices.ContainsFunc(t.used.firstWrites, func(first firstWrite) bool {
@@ -128,26 +137,22 @@ func (f firstWrite) precedes(now *catalog.Table) bool {
 
 // markOnce returns the timestamp of a sweep's mark. If the node has left none, it leaves those of the statement's sweeps of that table.
 func (db *DB) markOnce(ctx context.Context, sweep Sweep, all []Sweep) (base.Timestamp, error) {
-	marks := &db.sweeps
-	if at, found := marks.left.Load(sweep); found {
+	if at, found := db.sweepMarks.Load(sweep); found {
 		return at.(base.Timestamp), nil
 	}
-	select {
-	case marks.turn <- struct{}{}:
-		defer func() { <-marks.turn }()
-	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+	var missing []Sweep
+	var since uint64
+	for _, other := range all {
+		if _, found := db.sweepMarks.Load(other); other == sweep || !found && other.Table == sweep.Table {
+			missing, since = append(missing, other), max(since, other.Since)
+		}
 	}
-	if at, found := marks.left.Load(sweep); found {
-		return at.(base.Timestamp), nil
-	}
-	missing := slices.DeleteFunc(slices.Clone(all), func(other Sweep) bool {
-		_, found := marks.left.Load(other)
-		return found && other != sweep || other.Table != sweep.Table
-	})
+	waiting, cancel := context.WithTimeout(ctx, settlePatience)
+	isSettled := db.leases.AwaitEverywhere(waiting, since) == nil
+	cancel()
 	at, err := db.leaveMarks(ctx, missing)
-	for i := 0; i < len(missing) && err == nil; i++ {
-		marks.left.Store(missing[i], at)
+	for i := 0; i < len(missing) && err == nil && isSettled; i++ {
+		db.sweepMarks.Store(missing[i], at)
 	}
 	return at, err
 }
@@ -155,12 +160,8 @@ func (db *DB) markOnce(ctx context.Context, sweep Sweep, all []Sweep) (base.Time
 // leaveMarks commits them in a transaction of their own. They do no harm if the sweep then fails, or if they commit twice.
 func (db *DB) leaveMarks(ctx context.Context, sweeps []Sweep) (at base.Timestamp, err error) {
 	var writes []txn.Write
-	var since uint64
 	for _, sweep := range sweeps {
-		writes, since = append(writes, db.leaving(sweep.Table, sweep.Slot)), max(since, sweep.Since)
-	}
-	if err := db.leases.AwaitEverywhere(ctx, since); err != nil {
-		return 0, cmp.Or(context.Cause(ctx), errCannotMark(err))
+		writes = append(writes, db.leaving(sweep.Table, sweep.Slot))
 	}
 	for range maxMarkAttempts {
 		at, err = db.commitMarks(ctx, writes)
@@ -207,10 +208,13 @@ func (db *DB) lastStraggler(ctx context.Context, table catalog.TableID) (base.Ti
 }
 
 // addStragglerChecks makes the commit of a table's rows depend on the marks of all that has changed since the first of them.
-func (d *derivation) addStragglerChecks(rows *writeset.Table) {
+func (d *derivation) addStragglerChecks(rows *writeset.Table) error {
 	first, now := d.used.firstWriteTo(rows), d.schema.Published().TableByID(rows.ID)
 	if !first.precedes(now) {
-		return
+		return nil
+	}
+	if d.hold.Now > first.snapshot.Add(maxStraggling) || fault.On("table.stragglers-expired") {
+		return ErrSwept
 	}
 	check := func(slot int) {
 		mark := d.db.sweepMark(now.ID, slot)
@@ -226,6 +230,7 @@ func (d *derivation) addStragglerChecks(rows *writeset.Table) {
 		}
 	}
 	d.addOnce(d.db.leaving(now.ID, stragglerSlot))
+	return nil
 }
 
 func (t *Txn) leavesRows(rows *writeset.Table) bool {

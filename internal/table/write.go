@@ -89,7 +89,7 @@ func (s *Statement) Finish(ctx context.Context) error {
 	if err == nil && s.awaitedInstall {
 		err = s.checkInstalled()
 	}
-	if err == nil && s.spill.loader != nil {
+	if err == nil && s.spill.spiller != nil {
 		err = s.endSpill(ctx)
 	}
 	if err == nil && s.schema.HasForeignKeys() {

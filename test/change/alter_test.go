@@ -225,9 +225,14 @@ func lockAtTheEndOfARewrite(f *fixture) {
 
 // waitForAWidenedRow has a statement get a row that its own definition of the table does not allow.
 func waitForAWidenedRow(f *fixture) {
-	// A statement that has its time confirmed beside its lock may have to start again, and then has the new definition.
+	// A statement by key has its time confirmed beside its lock, and may then start again under the new definition.
+	waitForWidenedRows(f, true)
 	f.bystander.SetFault("table.confirm-first", true)
 	defer f.bystander.SetFault("table.confirm-first", false)
+	waitForWidenedRows(f, false)
+}
+
+func waitForWidenedRows(f *fixture, mayStartAgain bool) {
 	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
 	for _, test := range []struct {
 		command, set, statement string
@@ -247,8 +252,13 @@ func waitForAWidenedRow(f *fixture) {
 		f.awaitLockWait()
 		f.admin.Do("ALTER TABLE widened " + test.command)
 		holder.Do("UPDATE widened SET " + test.set + "; COMMIT")
-		f.want(test.set+", "+test.statement, testcluster.Code(<-ended), test.code)
+		got := testcluster.Code(<-ended)
 		waiter.Do("ROLLBACK")
+		isByKey := strings.Contains(test.statement, "id = 1") || strings.Contains(test.statement, "ON CONFLICT")
+		if got != test.code && mayStartAgain && isByKey { // then it must end as it does under the new definition
+			test.code = testcluster.Code(waiter.Try(test.statement))
+		}
+		f.want(test.set+", "+test.statement, got, test.code)
 		f.admin.Do("DROP TABLE widened")
 	}
 }

@@ -103,3 +103,16 @@ func TestABlocksRowsAreNotSeenBeforeItsDDL(t *testing.T) {
 		f.must(<-read)
 	}
 }
+
+func TestABlockWaitsForADeferredParentBeforeItsTablesGoOffline(t *testing.T) {
+	f := startEmpty(t)
+	holder := f.owner.Connect()
+	f.admin.Do(`CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1); CREATE TABLE other (id int);
+		CREATE TABLE child (id int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)`)
+	holder.Do("SET lock_timeout = '5s'")
+	holder.Do("BEGIN; SELECT FROM parent FOR UPDATE")
+	committed := f.startWaiting(f.admin, "BEGIN; INSERT INTO child VALUES (1); ALTER TABLE other ADD n int; COMMIT")
+	holder.Do("INSERT INTO child VALUES (1); COMMIT")
+	f.must(<-committed)
+	f.wantRows("SELECT count(*) FROM child", "2")
+}

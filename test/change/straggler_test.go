@@ -100,6 +100,16 @@ func TestWhoGivesWayWhenAStragglerMeetsABackfill(t *testing.T) {
 	writer.Do("UPDATE t SET e = a; COMMIT")
 	f.wantRows("SELECT count(*), count(e) FROM t", "5|5")
 
+	// Long after a change no statement needs the marks' shard, and so a writer from before it fails in any case.
+	begin("g")
+	f.owner.SetFault("table.stragglers-expired", true)
+	marks := f.owner.Point("table.sweep-marked")
+	before := marks.Hits()
+	f.admin.Do("UPDATE t SET g = a")
+	f.want("marks", marks.Hits(), before)
+	writer.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.owner.SetFault("table.stragglers-expired", false)
+
 	// A job passes over the rows that are newer than itself, so it must not wait for its first batch to shut them out.
 	begin("f")
 	f.admin.Do("BEGIN")
