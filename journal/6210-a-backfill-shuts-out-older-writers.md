@@ -8,7 +8,7 @@ The `ALTER` must not wait (A5), and a column that nobody fills should fail nobod
 
 ## The rule
 
-A table and its columns record the schema version of their last [harmful](6200-list-what-is-harmless.md) change. A write is a *sweep* if it scans such a table whole, assigns a column that was added or renamed, or assigns one that was altered otherwise in more than a named row.
+A table and its columns record the schema version of their last [harmful](6200-list-what-is-harmless.md) change. A write is a *sweep* if it scans such a table whole or copies a range of it, assigns a column that was added or renamed, or assigns one that was altered otherwise in more than a named row.
 A sweep leaves a mark on a shard, once for each node and change, and runs again if such a writer has committed between its snapshot and the mark. A writer from before the change checks at its commit that no mark is newer than its first write, and otherwise gets 40001. `table/sweep.go` has the argument.
 
 ## Options
@@ -38,6 +38,6 @@ So an update or deletion of many rows marks once it has run, and the other two p
 
 ## What is left
 
-A sweep that begins before the `ALTER` has returned can miss a writer on a node that lacks the change. A query that only reads leaves no mark, nor does a copy by ranges of keys. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
+A sweep that begins before the `ALTER` has returned can miss a writer on a node that lacks the change. A query that only reads leaves no mark, even in a function or a loop of a statement that copies its rows. Nor does a scan with a `LIMIT`, which at first failed writers beside the pop of a queue, or a deletion by a range. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
 
-`TestAnOpenTransactionDoesNotSlipPastAMigration` crosses eighteen migrations with an open insert, update and deletion, against PostgreSQL. See also `TestWhoGivesWayWhenAStragglerMeetsABackfill` and `TestACopyDoesNotCommitBehindABackfill`.
+`TestAnOpenTransactionDoesNotSlipPastAMigration` crosses twenty migrations with an open insert, update and deletion, against PostgreSQL. See also `TestWhoGivesWayWhenAStragglerMeetsABackfill` and `TestACopyDoesNotCommitBehindABackfill`.

@@ -8,12 +8,13 @@ import (
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
+	"ledgerline/internal/value/expr"
 )
 
 // sweepsOf says how a plan may be the next step of a migration, and so rely on the end of the transactions that wrote
 // a table before it was altered (table/sweep.go). A write does so if it:
 //
-//   - scans a whole table that has been altered;
+//   - scans a whole table that has been altered, or may copy a range of it;
 //   - assigns a column that has been added or renamed, even in one row, as a client's loop would;
 //   - assigns a column that has been altered otherwise, unless it names one row. That is what ordinary traffic goes on
 //     doing while a column gets another type.
@@ -40,10 +41,10 @@ func sweepsOf(p *plan.Plan, published *catalog.Schema) (sweeps []table.Sweep) {
 			return
 		}
 		switch t := published.TableByID(scan.Table.ID); {
-		case t == nil || len(scan.Conditions) > 0 || scan.Search != nil:
-		case scan == target:
+		case t == nil || scan.Search != nil || scan.Limit > 0: // such as the pop of a queue
+		case scan == target && len(scan.Conditions) == 0:
 			add(t.ID, table.WholeTarget, t.RedefinedIn)
-		default:
+		case scan != target && !slices.ContainsFunc(scan.Conditions, looksUp): // a range may span the table, or be a part of a copy
 			add(t.ID, table.WholeSource, t.RedefinedIn)
 		}
 	}
@@ -67,6 +68,11 @@ func sweepsOf(p *plan.Plan, published *catalog.Schema) (sweeps []table.Sweep) {
 		}
 	}
 	return sweeps
+}
+
+// looksUp reports whether a condition names the values that it wants.
+func looksUp(condition *expr.Expr) bool {
+	return condition.Contains(func(e *expr.Expr) bool { return e.Op == expr.Equal || e.Op == expr.In || e.Op == expr.Any })
 }
 
 // sweepsLast reports whether a plan takes the steps of its sweeps once it has run, and not before. An update or a
