@@ -8,7 +8,7 @@ The `ALTER` must not wait (A5), and a column that nobody fills should fail nobod
 
 ## The rule
 
-A table and its columns record the schema version of their last [harmful](6200-list-what-is-harmless.md) change. A write is a *sweep* if it scans such a table whole, assigns a column that was added or renamed, or assigns one that was altered otherwise in more than a named row.
+A table and its columns record the schema version of their last [harmful](6200-list-what-is-harmless.md) change. A write is a *sweep* if it scans such a table whole or copies a range of it, assigns a column that was added or renamed, or assigns one that was altered otherwise in more than a named row.
 A sweep leaves a mark on a shard, once for each node and change, and runs again if such a writer has committed between its snapshot and the mark. A writer from before the change checks at its commit that no mark is newer than its first write, and otherwise gets 40001. `table/sweep.go` has the argument.
 
 ## Options
@@ -21,14 +21,15 @@ A sweep leaves a mark on a shard, once for each node and change, and runs again 
 | Marks as tombstones, like those of foreign keys | We built this first. They are collected after the retention, a minute by default, and their checks expire with each leader and each new foreign key. Any older writer would have failed. |
 | **Marks as keys of the gates' index, under the table's id** | Chosen. They last, pass a full disk, and need no change to the shards. |
 
-We first let a node mark at once. But a node that still has the old version can then begin a writer after the mark, which is not left again. So the mark waits until every node has the change.
+We first let a node mark at once. But a node that still has the old version can then begin a writer after the mark, which is not left again. So we made the mark wait until every node had the change. A review found that a dead node then stalled ordinary writes for a lease, with their row locks held. Now a node marks at once, but remembers the mark only if every node had the change.
 
 We also first left every mark before the sweep ran. Existing tests showed that this failed writers whose outcome had been right: one whose row the backfill waits for, one that only deletes, and a slow statement that comes to its rows after the backfill.
 So an update or deletion of many rows marks once it has run, and the other two pass.
 
 ## Cost
 
-- The first sweep on each node, after a change or a restart, costs a read of etcd and a small commit. If a node has died before it had the change, that waits for its lease. Other statements pay nothing.
+- For two hours after a change, the first sweep on each node costs a read of etcd and a small commit, and needs the marks' shard. Until every node has the change, each sweep does. Other statements pay nothing.
+- For that bound to be safe, a writer that crosses a change and has been open for an hour fails in any case. At first there was none, and each restart made updates of any once-added column depend on that shard.
 - A writer that crosses a change commits on one more shard.
 - A backfill runs twice if an older writer commits during it. If it cannot, as under a kept snapshot, it gets 40001.
 - The planner may scan a small table whole for an ordinary condition, and that counts as a sweep.
@@ -37,6 +38,6 @@ So an update or deletion of many rows marks once it has run, and the other two p
 
 ## What is left
 
-A query that only reads leaves no mark, nor does a copy by ranges of keys. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
+A sweep that begins before the `ALTER` has returned can miss a writer on a node that lacks the change. A query that only reads leaves no mark, even in a function or a loop of a statement that copies its rows. Nor does a scan with a `LIMIT`, which at first failed writers beside the pop of a queue, or a deletion by a range. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
 
-`TestAnOpenTransactionDoesNotSlipPastAMigration` crosses eighteen migrations with an open insert, update and deletion, against PostgreSQL. See also `TestWhoGivesWayWhenAStragglerMeetsABackfill` and `TestACopyDoesNotCommitBehindABackfill`.
+`TestAnOpenTransactionDoesNotSlipPastAMigration` crosses twenty migrations with an open insert, update and deletion, against PostgreSQL. See also `TestWhoGivesWayWhenAStragglerMeetsABackfill` and `TestACopyDoesNotCommitBehindABackfill`.

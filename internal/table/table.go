@@ -86,7 +86,7 @@ type DB struct {
 	wideParts                             *quota.Quota
 
 	keyWatches keyWatches
-	sweeps     sweepMarks
+	sweepMarks sync.Map // a Sweep to the timestamp of the mark that this node has left for it
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64
@@ -108,7 +108,6 @@ func New(config Config) *DB {
 
 		wideParts: quota.New(maxWideParts),
 	}
-	db.sweeps.turn = make(chan struct{}, 1)
 	db.keyWatches.open = map[*keyWatch]bool{}
 	db.leases.Watch(db.noteSchema)
 	return db
@@ -132,7 +131,7 @@ func (db *DB) compile(definition *catalog.Table) *codec.Table {
 		db.compiled.Clear()
 		db.lostRounds.Clear() // each comes with a change to a table, so this bounds them too
 		db.records.Clear()
-		db.sweeps.left.Clear()
+		db.sweepMarks.Clear()
 	}
 	t := codec.NewTable(definition)
 	db.compiled.Store(definition, t)

@@ -1,9 +1,11 @@
 package change
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -23,7 +25,9 @@ func TestAnOpenTransactionDoesNotSlipPastAMigration(t *testing.T) {
 		{[]string{add, "UPDATE t SET b = a WHERE a > 0", "ALTER TABLE t ALTER b TYPE text"}, true},
 		{[]string{add, "UPDATE t SET b = 1 WHERE id = 3"}, true},
 		{[]string{add, "INSERT INTO copy SELECT id, a FROM t"}, true},
+		{[]string{add, "INSERT INTO copy SELECT id, a FROM t WHERE id IS NOT NULL"}, true},
 		{[]string{add, "DELETE FROM t WHERE a = 5"}, true},
+		{[]string{add, "DELETE FROM t WHERE id = (SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"}, false},
 		{[]string{add, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; UPDATE t SET b = a WHERE a > 0; COMMIT"}, true},
 		{[]string{rename, "UPDATE t SET b = b * 100 WHERE b > 0"}, true},
 		{[]string{rename, "UPDATE t SET b = b * 100 WHERE id >= 3", "ALTER TABLE t RENAME b TO a"}, true},
@@ -98,6 +102,16 @@ func TestWhoGivesWayWhenAStragglerMeetsABackfill(t *testing.T) {
 	writer.Do("UPDATE t SET e = a; COMMIT")
 	f.wantRows("SELECT count(*), count(e) FROM t", "5|5")
 
+	// Long after a change no statement needs the marks' shard, and so a writer from before it fails in any case.
+	begin("g")
+	f.owner.SetFault("table.stragglers-expired", true)
+	marks := f.owner.Point("table.sweep-marked")
+	before := marks.Hits()
+	f.admin.Do("UPDATE t SET g = a")
+	f.want("marks", marks.Hits(), before)
+	writer.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.owner.SetFault("table.stragglers-expired", false)
+
 	// A job passes over the rows that are newer than itself, so it must not wait for its first batch to shut them out.
 	begin("f")
 	f.admin.Do("BEGIN")
@@ -110,6 +124,25 @@ func TestWhoGivesWayWhenAStragglerMeetsABackfill(t *testing.T) {
 	first.Release()
 	f.admin.Do("SELECT ledgerline.wait_job(max(id)) FROM ledgerline.jobs WHERE statement LIKE 'UPDATE%'")
 	f.wantRows("SELECT count(*), count(f) FROM t", "5|5")
+}
+
+// A query cannot be told from ordinary traffic, which must fail no writer.
+func TestKnownBugAClientsLoopMissesAWriterThatCommitsBeforeItsFirstUpdate(t *testing.T) {
+	f := startEmpty(t)
+	writer := f.owner.Connect()
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 3)")
+	writer.Do("BEGIN; INSERT INTO t VALUES (2, 5)")
+	f.admin.Do("ALTER TABLE t ADD b int")
+	listed := f.admin.Rows("SELECT id FROM t")
+	_ = writer.Try("COMMIT") // it may fail
+	for _, id := range listed {
+		f.admin.Do("UPDATE t SET b = a WHERE id = " + id)
+	}
+	var bug error
+	if missed := f.admin.Int("SELECT count(*) FROM t WHERE b IS NULL"); missed > 0 {
+		bug = fmt.Errorf("the backfill has missed %d rows", missed)
+	}
+	knownbug.Expect(t, bug)
 }
 
 func TestAStatementRunsTheActionOfAKeyThatIsReplacedMeanwhile(t *testing.T) {

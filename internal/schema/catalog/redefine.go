@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 )
 
@@ -48,7 +49,7 @@ func (s *Schema) RedefinesWritesTo(id TableID) bool {
 
 // noteRedefinition records in a table's next definition which of its parts differ harmfully from old. An open
 // transaction, and a statement that may overlook its rows, find each other by that (table/sweep.go).
-func (e *Edit) noteRedefinition(old, t *Table, needs Needs) {
+func (e *Edit) noteRedefinition(old, t *Table, needs Needs, now base.Timestamp) {
 	if e.next.Revision() < wire.V8 || t.Materialized != nil || e.next.IsTemporary(t.Namespace) {
 		return
 	}
@@ -57,7 +58,7 @@ func (e *Edit) noteRedefinition(old, t *Table, needs Needs) {
 	if was.ActsLike(t) || needs&(Emptied|Spilled) != 0 { // no open transaction can follow those
 		return
 	}
-	t.RedefinedIn = e.next.Version
+	t.RedefinedIn, t.RedefinedAt = e.next.Version, now
 	for slot := range t.Columns {
 		c := &t.Columns[slot]
 		if slot >= len(old.Columns) || c.Name != old.Columns[slot].Name {

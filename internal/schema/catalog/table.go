@@ -58,8 +58,10 @@ type Table struct {
 	// CopiedAt is the Revision of its last change by a block that had copied it without a lock, or that
 	// enabled a trigger which is gone again. A row that was written under an earlier one has missed the copy.
 	CopiedAt uint64 `json:",omitzero"`
-	// RedefinedIn is the schema version of its last harmful change (redefine.go), or 0. It is set only since wire.V8.
-	RedefinedIn uint64 `json:",omitzero"`
+	// RedefinedIn is the schema version of its last harmful change (redefine.go), or 0, and RedefinedAt its time.
+	// They are set only since wire.V8.
+	RedefinedIn uint64         `json:",omitzero"`
+	RedefinedAt base.Timestamp `json:",omitzero"`
 	// Converted is read only by a COPY on a node of format 6. Until wire.V7 it counts the changes of type that could alter a value.
 	Converted uint64 `json:",omitzero"`
 
