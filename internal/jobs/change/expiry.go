@@ -20,12 +20,13 @@ import (
 const maxExpiryJobs = 8
 
 // maxExpiryPatience bounds how long a task waits for locked rows, in all. It then leaves them to the next job.
-const maxExpiryPatience = time.Minute
+// The least is a few turns, so that ledgerline.jobs can show the wait before it ends.
+const minExpiryPatience, maxExpiryPatience = 3 * time.Second, time.Minute
 
 // patienceOfExpiry is shorter if the job would otherwise keep the next one waiting.
 func (r *run) patienceOfExpiry() time.Duration {
 	if t := r.Leases.Latest().TableByID(r.current().Table); t != nil && t.Expiry != nil {
-		return min(t.Expiry.Period(), maxExpiryPatience)
+		return min(max(t.Expiry.Period(), minExpiryPatience), maxExpiryPatience)
 	}
 	return maxExpiryPatience
 }
