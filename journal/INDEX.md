@@ -193,6 +193,7 @@ This page is generated. [README.md](README.md) says how.
 | [3363](3363-a-successor-with-other-keys.md) | A successor with other keys was not taken for one | current |
 | [6013](6013-a-duplicate-passed-across-a-reindex.md) | A duplicate passed its statement across a `REINDEX` | current |
 | [6017](6017-a-refusal-rested-on-a-row-that-was-gone.md) | A refusal rested on a row that was gone | current |
+| [6900](6900-open-bugs-of-memory-builds-and-cut-links.md) | Open bugs of memory, builds and cut links | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 
@@ -618,6 +619,11 @@ This page is generated. [README.md](README.md) says how.
 | [6305](6305-a-blocks-first-statement-took-no-snapshot.md) | A block's first statement took no snapshot | current |
 | [6307](6307-a-statement-kept-the-lock-of-a-deleted-row.md) | A statement kept the lock of a row that was deleted | current |
 | [6802](6802-a-late-request-confirmed-a-lost-lock.md) | A late copy of a request confirmed a lost lock | current |
+| [6950](6950-a-bulk-job-read-through-a-key.md) | A bulk job read its own writes through the check of a key | current |
+| [6951](6951-a-bulk-job-lost-a-setting.md) | A bulk job lost a counter that it kept in a setting | current |
+| [6952](6952-an-expiry-waited-for-a-nowait.md) | An expiry waited for a lock that its trigger would not wait for | current |
+| [6953](6953-a-bulk-jobs-batches-broke-ties-differently.md) | A bulk job's batches could break ties differently | current |
+| [6955](6955-a-triggers-child-fails-its-parents-delete.md) | A child that a BEFORE trigger adds fails its parent's delete | current |
 
 ## Foreign keys and constraints
 
@@ -704,6 +710,7 @@ This page is generated. [README.md](README.md) says how.
 | [4985](4985-headlines-templates-and-rows-from-json.md) | Headlines, templates, and rows from JSON | current |
 | [4986](4986-one-rule-for-marks-and-advice.md) | One rule for the marks and the advice | current |
 | [5000](5000-encodings-day-first-dates-and-first-ranks.md) | Other encodings, day-first dates, and the first ranks | current |
+| [6714](6714-a-with-that-deletes-and-inserts.md) | Why a `WITH` that deletes and inserts can end otherwise than in PostgreSQL | current |
 
 ### Bugs that independent checks found
 
@@ -754,6 +761,7 @@ This page is generated. [README.md](README.md) says how.
 | [6706](6706-a-rows-literal-exchanged-day-and-month.md) | A row's literal exchanged day and month | current |
 | [6708](6708-listed-differences-gave-other-values.md) | Differences that the manual listed gave other values | current |
 | [6711](6711-an-upsert-ignored-its-argument.md) | An upsert's argument could not name a partial index | current |
+| [6712](6712-a-whole-row-lost-a-field-to-rollup.md) | A whole row lost a field to `ROLLUP` | current |
 
 ## Views, sequences and catalogs
 
@@ -811,6 +819,7 @@ This page is generated. [README.md](README.md) says how.
 | [6702](6702-statistics-mixed-databases.md) | Statistics and locks named the wrong database | current |
 | [6703](6703-a-new-index-counted-as-unused.md) | An index that came with its table had no grace | current |
 | [6704](6704-one-tables-statistics-sampled-all.md) | One table's statistics sampled every table | current |
+| [6713](6713-a-primary-key-forgot-its-include.md) | A primary key forgot its `INCLUDE`, and `template1` both existed and did not | current |
 
 ## Functions and triggers
 
@@ -887,6 +896,7 @@ This page is generated. [README.md](README.md) says how.
 | [4600](4600-others-still-hid-some-names.md) | A check of the rules for blocks, names and extensions | current |
 | [6000](6000-a-newer-postgresql-refuses-more.md) | A newer PostgreSQL refuses more changes, and a test took that for an answer | current |
 | [6705](6705-a-row-could-not-be-told-from-null.md) | `OLD IS DISTINCT FROM NULL` was a syntax error | current |
+| [6715](6715-a-dump-could-mean-another-object.md) | A dump could mean another sequence or function | current |
 
 ## Sessions, the wire protocol and COPY
 
@@ -1508,6 +1518,7 @@ This page is generated. [README.md](README.md) says how.
 | [3346](3346-status-called-a-running-node-down.md) | status called a running node down | current |
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
+| [6020](6020-a-check-of-the-fixes-of-rights-and-restores.md) | A check of the fixes of rights, restores, fills and the notaries | current |
 | [6401](6401-an-expiry-ran-a-users-trigger-as-the-superuser.md) | An expiry ran a user's trigger as the superuser | current |
 | [6402](6402-a-loaded-view-read-any-table.md) | A view that was loaded for a user read any table | current |
 | [6403](6403-a-superuser-lifted-the-check-of-a-view.md) | A superuser lifted the check of a user's view | current |
@@ -1525,6 +1536,7 @@ This page is generated. [README.md](README.md) says how.
 | [6415](6415-three-checks-asked-the-wrong-question.md) | Three checks asked for too much or too little | current |
 | [6416](6416-a-revoke-from-an-owner-did-nothing.md) | A REVOKE from the owner of a schema did nothing | current |
 | [6804](6804-the-image-and-the-unit.md) | The image had no root certificates, and the unit stopped with its worker | current |
+| [6954](6954-the-catalogs-listed-every-sequence.md) | The catalogs listed every sequence to every user | current |
 
 ## Fault tests and the checker
 

@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/expr"
@@ -39,13 +40,17 @@ func checkBulk(p *genericPlan, isExpiry bool) error {
 		return pgerr.Unsupported("changing the primary key in a bulk job")
 	case p.DrawsOnce:
 		return pgerr.Unsupported("a volatile subquery that does not depend on the row, in a bulk job,").WithHint(keepFirst)
-	case slices.ContainsFunc(p.Subplans, takesAnyRows):
-		return pgerr.Unsupported("a list from a subquery with LIMIT and no ORDER BY, in a bulk job,").WithHint("Each batch could get other rows.")
+	case p.TakesAnyRows:
+		return pgerr.Unsupported("a LIMIT, DISTINCT ON or window whose order leaves ties, in a bulk job,").
+			WithHint("Each batch could get other rows. Add the subquery's columns, or its table's primary key, to its ORDER BY.")
 	}
 	err := checkNoStatementTrigger(t, event, assigned)
 	for _, a := range p.needs.actions {
 		if a.onDelete && a.key.OnDelete == catalog.Cascade {
 			err = cmp.Or(err, checkNoStatementTrigger(a.child, catalog.OnDelete, nil))
+			if a.child.ID == t.ID && slices.ContainsFunc(t.Triggers, precedesDelete) { // for a row that the statement would have reached first
+				err = cmp.Or(err, error(pgerr.Unsupported("a bulk job whose foreign key %q fires BEFORE triggers of its own table", a.key.Name)))
+			}
 			continue
 		}
 		set := a.child.WithGenerated(slices.Clone(a.key.Columns))
@@ -57,27 +62,8 @@ func checkBulk(p *genericPlan, isExpiry bool) error {
 	return err
 }
 
-// takesAnyRows reports whether a subquery gives the whole statement one list, of whichever rows come first.
-func takesAnyRows(sub *plan.Subplan) bool {
-	if sub == nil || len(sub.Params) > 0 || sub.Of.Kind != logical.Any && sub.Of.Kind != logical.Array {
-		return false
-	}
-	for node, isLimited := sub.Of.Node, false; ; {
-		switch n := node.(type) {
-		case *logical.Project:
-			node = n.Input
-		case *logical.Extend:
-			node = n.Input
-		case *logical.Distinct:
-			node = n.Input
-		case *logical.Limit:
-			node, isLimited = n.Input, true
-		case *logical.Sort:
-			return false
-		default:
-			return isLimited
-		}
-	}
+func precedesDelete(trigger catalog.Trigger) bool {
+	return trigger.Before && trigger.FiresOn(catalog.OnDelete, nil)
 }
 
 const keepFirst = "Keep what it reads in another table first."
@@ -113,7 +99,8 @@ type footprinter struct {
 	isExpiry bool
 	path     catalog.Path // the job's
 	target   catalog.TableID
-	batch    *table.Batch // that is running
+	batch    *table.Batch     // that is running
+	settings *settings.Values // with which that began
 
 	known    change.Footprint // the job's, as far as the session knows
 	isShared bool             // the job's record has it, as it does since wire.V8
@@ -124,7 +111,8 @@ type footprinter struct {
 
 type notedPlan struct {
 	*genericPlan
-	read change.Use
+	read      change.Use
+	isHandled bool // a handler may take its errors
 }
 
 func newFootprinter(path catalog.Path, isExpiry bool, known *change.Footprint) *footprinter {
@@ -150,7 +138,11 @@ func (f *footprinter) noteStatement(schema *catalog.Schema, p *genericPlan) erro
 	}
 	for _, a := range p.needs.actions {
 		f.own.Uses[a.child.ID] |= change.WrittenAfterRows
+		if a.child.ID != f.target { // checkBulk has judged that
+			f.own.Uses[a.child.ID] |= change.SearchedAfterRows
+		}
 	}
+	f.noteRekeyed(schema, p)
 	if f.isExpiry {
 		return nil
 	}
@@ -168,17 +160,18 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 	if f == nil {
 		return
 	}
-	read, written := change.ReadWithRows, change.WrittenWithRows
+	read, written, searched := change.ReadWithRows, change.WrittenWithRows, change.SearchedWithRows
 	if f.batch.Exhausted {
-		read, written = change.ReadAfterRows, change.WrittenAfterRows
+		read, written, searched = change.ReadAfterRows, change.WrittenAfterRows, change.SearchedAfterRows
 	}
 	if view := s.calls.view; view != nil && view.statement == s.running[0].run.Statement {
 		read = change.ReadAtSnapshot
 	}
-	if f.noted[notedPlan{p, read}] {
+	noted := notedPlan{p, read, len(s.block.savepoints) > 0}
+	if f.noted[noted] {
 		return
 	}
-	f.noted[notedPlan{p, read}] = true
+	f.noted[noted] = true
 	var replaced []*catalog.Table
 	for _, use := range p.Uses {
 		switch {
@@ -187,8 +180,20 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 			replaced = append(replaced, use.Table)
 		case use.Access&logical.Inserts == 0:
 			f.own.Uses[use.Table.ID] |= read
+			if use.Access&logical.Updates != 0 { // SKIP LOCKED must not pass over the rows of the job's other tasks
+				f.own.TakeTurns()
+			}
+		case slices.ContainsFunc(use.Table.Indexes, isUniqueKey) && (noted.isHandled || !onlyInserts(p.Plan)): // it may go on after a duplicate
+			f.own.Uses[use.Table.ID] |= read
 		}
 	}
+	for _, id := range p.needs.restrictors {
+		f.own.Uses[id] |= read
+	}
+	for _, id := range p.needs.parents {
+		f.own.Uses[id] |= searched
+	}
+	f.noteRekeyed(schema, p)
 	for _, a := range p.needs.actions {
 		replaced = append(replaced, a.child)
 	}
@@ -205,6 +210,28 @@ func (f *footprinter) noteNested(s *Session, schema *catalog.Schema, p *genericP
 	}
 	for _, object := range objectsOf(schema, p) {
 		f.noteObject(schema, object)
+	}
+}
+
+// isUniqueKey is false of the index on the hidden row id.
+func isUniqueKey(index *catalog.Index) bool {
+	return index.Constraint || index.Unique && !index.Primary
+}
+
+// noteRekeyed notes the tables in which a plan may add or remove a row, or change a key that others refer to.
+func (f *footprinter) noteRekeyed(schema *catalog.Schema, p *genericPlan) {
+	for _, use := range p.Uses {
+		isChanged := func(r catalog.Reference) bool {
+			return overlap(r.ParentColumns, use.Table.WithGenerated(use.Assigns)) ||
+				canAssign(use.Table, catalog.OnUpdate) && !overlap(r.ParentColumns, use.Table.Primary().Columns())
+		}
+		if use.Table != nil && (use.Access&(logical.Inserts|logical.Deletes) != 0 ||
+			len(use.Assigns) > 0 && slices.ContainsFunc(schema.ReferencesTo(use.Table.ID), isChanged)) {
+			f.own.Uses[use.Table.ID] |= change.Rekeyed
+		}
+	}
+	for _, a := range p.needs.actions {
+		f.own.Uses[a.child.ID] |= change.Rekeyed
 	}
 }
 
@@ -269,6 +296,19 @@ func (f *footprinter) meaningOf(schema *catalog.Schema, object *catalog.Table) u
 
 func errMeaningChanged(label string) error {
 	return pgerr.New(pgerr.NotInPrerequisiteState, "%s has been changed since the job began, so its statement may now mean something else", label)
+}
+
+// checkSettings comes before each outermost trigger, and at the end of a batch. A setting would not carry over to another
+// batch, and an AFTER trigger would find what the last row of its own batch has set. f may be nil.
+func (f *footprinter) checkSettings(s *Session) error {
+	if f == nil || f.isExpiry || s.calls.env != nil {
+		return nil
+	}
+	if name := f.settings.Differing(s.settings.Values); name != "" {
+		return pgerr.Unsupported("a bulk job that changes the setting %q", name).
+			WithHint("Have the routine restore it, or set it to that value before the job.")
+	}
+	return nil
 }
 
 // share adds what the session has used to the job's footprint.

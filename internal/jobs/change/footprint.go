@@ -43,12 +43,19 @@ const (
 	WrittenWithRows
 	ReadAfterRows
 	WrittenAfterRows
+	// A foreign key looks only for keys, so its search matters only in a table whose keys come or go.
+	SearchedWithRows
+	SearchedAfterRows
+	Rekeyed
 
 	anyRead, anyWrite = ReadAtSnapshot | ReadWithRows | ReadAfterRows, WrittenWithRows | WrittenAfterRows
 )
 
 // CrossesPhases reports whether a table is read in one phase and written in another.
 func (u Use) CrossesPhases() bool {
+	if u&Rekeyed != 0 && (u&WrittenWithRows != 0 && u&SearchedAfterRows != 0 || u&WrittenAfterRows != 0 && u&SearchedWithRows != 0) {
+		return true
+	}
 	return u&WrittenWithRows != 0 && u&(anyRead&^ReadWithRows) != 0 || u&WrittenAfterRows != 0 && u&(anyRead&^ReadAfterRows) != 0
 }
 
@@ -63,6 +70,12 @@ func (f *Footprint) Contends() bool {
 		}
 	}
 	return false
+}
+
+// TakeTurns makes a footprint contend, whichever tables it uses.
+func (f *Footprint) TakeTurns() {
+	const noTable = 0
+	f.Uses[noTable] = ReadWithRows | WrittenWithRows
 }
 
 // With returns the sum of two footprints, and whether that is more than f. An object keeps the meaning that it has in f.
