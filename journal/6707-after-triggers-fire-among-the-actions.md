@@ -15,6 +15,6 @@ Subject: Functions and triggers.
 
 4200 feared to run users' code before the statement's checks. The statement's duplicates are now refused before the first such trigger. `NO ACTION` and `RESTRICT` are still checked after the actions, and at first a trigger could remove a child for which they had to refuse. An independent check showed that. Now a statement that removes a key under either keeps its triggers until its end, as before.
 
-**Cost.** A cascade from a table with `AFTER` triggers holds its children in memory until their turn. If they do not fit, the triggers wait for the statement's end; at first that gave 53200, and an update of keys may make one more round of checks.
+**Cost.** A cascade from a table with `AFTER` triggers holds its children in memory until their turn. If they do not fit, the triggers wait for the statement's end; at first that gave 53200 (`TestAParentsTriggerDoesNotLimitItsCascade`), and an update of keys may make one more round of checks.
 
 **The test.** `TestStatementsThatReachRoutinesWorkInPostgresOrder` had a log of its own for these triggers. They now write to the common log, with what they see, under names on both sides of the actions'.
