@@ -24,7 +24,7 @@ import (
 // notCopied lists the fields that say how an object came to be, or where its entries lie, and not what it means.
 // No statement sets an extension's owner, so PostgreSQL's dumps lose that too.
 var notCopied = strings.Fields(`
-	Table.Offline Table.Revision Table.Alteration Table.Rewritten Table.CopiedAt Table.Converted Table.RedefinedIn Column.NamedIn Column.RedefinedIn
+	Table.Offline Table.Revision Table.Alteration Table.Rewritten Table.CopiedAt Table.Converted Table.RedefinedIn Table.RedefinedAt Column.NamedIn Column.RedefinedIn
 	Column.Dropped Column.HadNulls Column.Missing Column.Filled Column.LaterDefault Column.DefaultAt Check.NotNull ForeignKey.Losses
 	Sequence.Restart View.Renamed View.Checked Routine.Overloaded Trigger.EnabledAt Scope.Node Installation.Owner
 	Index.Heavy Index.Published Index.ReadableAt Index.Round Index.Losses Index.NewRegexps Index.Sound Index.KeepsDuplicates Index.Machine

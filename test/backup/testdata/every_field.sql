@@ -16,6 +16,7 @@ CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; E
 CREATE TABLE shop.buyers (id int GENERATED ALWAYS AS IDENTITY (MINVALUE 1 MAXVALUE 900) PRIMARY KEY WITH (route_by = 'range(id, 10)'), name text COLLATE "C" NOT NULL,
 	CONSTRAINT named UNIQUE NULLS NOT DISTINCT (name) DEFERRABLE INITIALLY DEFERRED);
 CREATE UNLOGGED TABLE keyless (words tsvector, body text, price numeric(4, 1) DEFAULT 1.25, EXCLUDE (price WITH =));
+CREATE TABLE covered (id int, note text, PRIMARY KEY (id) INCLUDE (note));
 CREATE TABLE orders (id serial PRIMARY KEY, buyer int, ticket int DEFAULT nextval('tickets'), m mood DEFAULT 'low', made date, n int DEFAULT twice(),
 	total int GENERATED ALWAYS AS (n + 1) STORED, CONSTRAINT positive CHECK (n > 0),
 	CONSTRAINT bought FOREIGN KEY (buyer) REFERENCES shop.buyers MATCH FULL ON DELETE SET NULL (buyer) ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED)
