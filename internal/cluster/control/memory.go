@@ -154,7 +154,7 @@ func (m *memory) keepSaving(ctx context.Context) {
 		seen.Checksum = seen.checksum()
 		if text := encode(seen); text == saved {
 			return
-		} else if err := disk.Replace(vfs.Default, filepath.Join(m.dir, memoryFile), []byte(text)); err != nil {
+		} else if err := m.write(text); err != nil {
 			slog.Debug("cannot record etcd's progress for now", "error", err)
 		} else {
 			saved = text
@@ -170,6 +170,16 @@ func (m *memory) keepSaving(ctx context.Context) {
 		case <-time.After(memoryInterval):
 		}
 	}
+}
+
+// write overwrites the file if the disk has no room for a new one, since the DROP that makes room waits for the notaries.
+// The text is padded to one sector, which a disk writes whole, and so leaves nothing of the one before.
+func (m *memory) write(text string) error {
+	path, sector := filepath.Join(m.dir, memoryFile), fmt.Appendf(nil, "%-512s", text)
+	if disk.Replace(vfs.Default, path, sector) == nil {
+		return nil
+	}
+	return disk.Rewrite(vfs.Default, path, sector, 0)
 }
 
 // check returns a refusal unless a member has the given cluster, and all that the node has seen of it.

@@ -101,6 +101,34 @@ func TestANotaryHasAMarkOnDiskOnceItHasAnswered(t *testing.T) {
 	}
 }
 
+// A directory in the draft's place refuses a new file, as a full disk does.
+func TestANotaryAnswersWithoutRoomForANewFile(t *testing.T) {
+	e, _, cfg := startMovingEtcd(t)
+	defer func() { e.stop() }()
+	must(join(t, cfg)).Close()
+	must(0, os.Mkdir(filepath.Join(cfg.Dir, "etcd-seen.json.new"), 0o700))
+	must(0, os.WriteFile(filepath.Join(cfg.Dir, "etcd-seen.json.new", "keep"), nil, 0o600))
+	old := e.snapshot()
+	p := must(join(t, cfg))
+	for range 5 { // more than the expiry of a lease adds to the old one
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		_, err := p.AnswerAsNotary(ctx, write(t, p, "mark"))
+		cancel()
+		if err != nil {
+			p.Close()
+			t.Fatal(err)
+		}
+	}
+	p.Close()
+	e.startOn(old)
+	if p, err := join(t, cfg); err == nil {
+		p.Close()
+		t.Fatal("the node has forgotten its mark")
+	} else if !strings.Contains(err.Error(), "etcd has gone back") {
+		t.Fatal(err)
+	}
+}
+
 func TestANodeDoesNotStartOnAnEtcdThatHasGoneBack(t *testing.T) {
 	e, _, cfg := startMovingEtcd(t)
 	defer func() { e.stop() }()
