@@ -46,6 +46,7 @@ type txnBlock struct {
 
 	engine   *Engine
 	user     access.User
+	internal bool // see Login
 	pid      activity.PID
 	settings *settings.Session
 	portals  *portalSet

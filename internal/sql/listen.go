@@ -47,7 +47,7 @@ func (b *txnBlock) addChannelAction(ctx context.Context, command, channel, paylo
 		err = b.checkHome(schema)
 	}
 	if err == nil {
-		err = b.user.CheckConnect(schema, b.settings.Planner.Path.DatabaseName())
+		err = b.checkConnect(schema)
 	}
 	if err != nil {
 		return err

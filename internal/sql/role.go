@@ -65,8 +65,8 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 		return err
 	}
 	s.restrictedBy = schema
-	if !s.internal { // only a client connects: not a job, and not the owner as which a routine runs
-		if err := cmp.Or(user.CheckExists(schema), s.block.user.CheckConnect(schema, s.Database())); err != nil {
+	if !s.block.internal {
+		if err := cmp.Or(user.CheckExists(schema), s.block.checkConnect(schema)); err != nil {
 			return err
 		}
 	}

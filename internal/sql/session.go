@@ -44,14 +44,13 @@ type Session struct {
 	began      time.Time      // see statementTime
 	spent      time.Duration  // on the next statement, by earlier calls: see statementTimer
 
-	internal     bool            // see Login
 	countsAs     uint32          // the role under which its statements are recorded
 	restrictedBy *catalog.Schema // the schema of the last statement, unless the user was a superuser in it
 }
 
 // Connect starts a session for a client that has logged in, with the parameters of a startup message.
 func (e *Engine) Connect(login Login, params map[string]string, client Client) (_ *Session, err error) {
-	s := &Session{engine: e, client: client, countsAs: login.User.ID, internal: login.Internal}
+	s := &Session{engine: e, client: client, countsAs: login.User.ID}
 	if s.settings, err = e.startingSettings(login, params); err != nil {
 		return nil, err
 	}
@@ -60,7 +59,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	s.memory = preparedMemory{e.preparedQuota.Account(preparedAllowance), e.preparedQuota}
 	s.statements = statementSet{byName: map[string]*Statement{}, memory: &s.memory}
 	s.portals = portalSet{named: map[string]*Portal{}, memory: &s.memory}
-	s.block = txnBlock{engine: e, user: login.User, pid: login.PID, settings: &s.settings, portals: &s.portals, memory: &s.memory, notices: s.notices, jobs: s.jobs}
+	s.block = txnBlock{engine: e, user: login.User, internal: login.Internal, pid: login.PID, settings: &s.settings, portals: &s.portals, memory: &s.memory, notices: s.notices, jobs: s.jobs}
 	s.block.advisory = e.Advisory.Session(login.PID, client.Terminate)
 	s.block.advisory.MayHoldRows = func() bool { return s.block.txn != nil && s.block.txn.MayHoldLocks() }
 	s.block.locks.Session = e.TableLocks.Session(login.PID)

@@ -25,11 +25,19 @@ func (b *txnBlock) confirmPortal(ctx context.Context, p *Portal) error {
 		return err
 	}
 	if !b.user.Role(schema).Superuser {
-		if err := b.user.CheckConnect(schema, b.settings.Planner.Path.DatabaseName()); err != nil {
+		if err := b.checkConnect(schema); err != nil {
 			return err
 		}
 	}
 	return b.engine.rules.CheckStillReads(planned.Uses, p.reader, schema)
+}
+
+// checkConnect asks only of a client that it may connect: not of a job, and not of the owner as which a routine runs.
+func (b *txnBlock) checkConnect(schema *catalog.Schema) error {
+	if b.internal {
+		return nil
+	}
+	return b.user.CheckConnect(schema, b.settings.Planner.Path.DatabaseName())
 }
 
 // A claim is a right on which a block's DDL rests.

@@ -37,7 +37,7 @@ func (s *Session) claimTemporary() (string, base.NodeID, error) {
 }
 
 func (s *Session) releaseTemporary() {
-	if name := s.settings.Planner.Path.Temporary; name != "" && !s.internal {
+	if name := s.settings.Planner.Path.Temporary; name != "" && !s.block.internal {
 		s.engine.temporaries.open.Delete(name)
 		select {
 		case s.engine.temporaries.ended <- struct{}{}:

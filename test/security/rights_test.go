@@ -68,6 +68,8 @@ var rightsScripts = map[string]string{
 		bob: TABLE events => 42501
 		ann: SELECT total() => 1
 		admin: REFRESH MATERIALIZED VIEW kept
+		admin: CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE c CURSOR FOR SELECT 1; n int; BEGIN OPEN c; FETCH c INTO n; CLOSE c; NOTIFY gone; RETURN OLD; END'
+		admin: CREATE TRIGGER tell BEFORE DELETE ON events FOR EACH ROW EXECUTE FUNCTION tell()
 		admin: ALTER TABLE events SET (ttl_column = at, ttl = '1 day')
 		ann: SELECT total() ~> 0`,
 
