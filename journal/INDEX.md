@@ -1519,6 +1519,8 @@ This page is generated. [README.md](README.md) says how.
 | [3384](3384-status-did-not-name-lost-writes.md) | Status did not name lost writes | current |
 | [5025](5025-privileges-of-work-that-outlives-its-statement.md) | Work that outlives its statement keeps no privilege, and lends none | current |
 | [6020](6020-a-check-of-the-fixes-of-rights-and-restores.md) | A check of the fixes of rights, restores, fills and the notaries | current |
+| [6021](6021-a-notary-needed-a-free-block.md) | A notary needed a free block | current |
+| [6022](6022-an-import-missed-ddl-on-its-copy.md) | An import missed DDL on its copy | current |
 | [6401](6401-an-expiry-ran-a-users-trigger-as-the-superuser.md) | An expiry ran a user's trigger as the superuser | current |
 | [6402](6402-a-loaded-view-read-any-table.md) | A view that was loaded for a user read any table | current |
 | [6403](6403-a-superuser-lifted-the-check-of-a-view.md) | A superuser lifted the check of a user's view | current |

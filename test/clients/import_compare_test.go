@@ -56,6 +56,30 @@ func TestAnImportEndsOnlyWithTheSchemaOfItsSource(t *testing.T) {
 	wantSame(t, "what is left", ours.Text("SELECT count(*), (SELECT count(*) FROM pg_constraint WHERE contype = 'f') FROM pg_database"), "1|1")
 }
 
+func TestAnImportNoticesDDLOnTheCopyAlone(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	s, postgres := server{t: t, dsn: cluster.DSNs()[0]}, startPostgres(t, "--wal_level=logical")
+	ours, theirs := s.connect(), postgres.connect()
+	const guards = "CREATE UNIQUE INDEX by_n ON t (n); ALTER TABLE t ADD CHECK (n > 0), ALTER n SET DEFAULT 77"
+	theirs.Do("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1); " + guards)
+	command := []string{"import", "--from", postgres.dsn, "--pg-dump", postgresBin + "pg_dump", "--dsn", s.dsn}
+	s.following(command, func() {
+		awaitSame(t, theirs, ours, "TABLE t")
+		theirs.Do("INSERT INTO t VALUES (2, 2)")
+		awaitSame(t, theirs, ours, "TABLE t")
+	})
+	ours.Do("DROP INDEX by_n; ALTER TABLE t DROP CONSTRAINT t_n_check, ALTER n DROP DEFAULT")
+	output, err := s.command(testcluster.Binary(t), command...).CombinedOutput()
+	for _, phrase := range []string{"INDEX by_n", "t_n_check", "DEFAULT 77"} {
+		if err == nil || !strings.Contains(string(output), phrase) {
+			t.Errorf("the import does not miss %s: %v\n%s", phrase, err, output)
+		}
+	}
+	ours.Do(guards + "; CREATE TABLE own ()")
+	s.run(testcluster.Binary(t), command...)
+}
+
 func TestAnImportComparesAllColumnsByTheirValues(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})

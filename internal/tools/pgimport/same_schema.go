@@ -16,7 +16,7 @@ import (
 // No DDL is in the source's stream of changes, so an import compares the schemas before it ends. Usually each stage's
 // statements are still those that it has run. If they are not, the operator may have made the same change to the copy.
 // The two servers print a definition differently, so the source's schema is then loaded into an empty database of the
-// cluster, and that is compared with the copy.
+// cluster, and that is compared with the copy. The last comparison always does so, since DDL may have reached the copy alone.
 
 // mixed stands for the checksum of a stage whose statements have changed between two tries, or may not all have run.
 const mixed = "mixed"
@@ -53,8 +53,11 @@ func (r *run) compareSchemas(ctx context.Context, stages ...stage) error {
 	if err := r.target.QueryRow(ctx, "SELECT 'ledgerline_import_' || oid FROM pg_database WHERE datname = pg_catalog.current_database()").Scan(&pattern); err != nil {
 		return err
 	}
-	if _, err := r.target.Exec(ctx, "DROP DATABASE IF EXISTS "+pattern); err != nil || unchanged { // an earlier try may have left it
+	if _, err := r.target.Exec(ctx, "DROP DATABASE IF EXISTS "+pattern); err != nil { // an earlier try may have left it
 		return err
+	}
+	if unchanged && !slices.Contains(stages, atSwitch) {
+		return nil
 	}
 	want, err := r.printedByTarget(ctx, pattern, script)
 	if err != nil {
@@ -65,10 +68,10 @@ func (r *run) compareSchemas(ctx context.Context, stages ...stage) error {
 		return err
 	}
 	lacking, surplus := without(want, got), slices.DeleteFunc(without(got, want), plainIndex.MatchString)
-	if len(lacking)+len(surplus) == 0 {
+	if len(lacking) == 0 && (unchanged || len(surplus) == 0) { // unless the source has dropped something, a surplus is the operator's own
 		return nil
 	}
-	return refuse("the source's schema has changed since the import began; give the copy these definitions as they are written here and run this again, or begin again in an empty database\n"+
+	return refuse("the source's schema or the copy's has changed since the import began; give the copy these definitions as they are written here and run this again, or begin again in an empty database\n"+
 		"Only the source has:\n%s\nOnly the copy has:\n%s", strings.Join(lacking, ";\n"), strings.Join(surplus, ";\n"))
 }
 
