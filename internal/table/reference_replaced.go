@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/writeset"
 )
@@ -29,6 +30,9 @@ func (c *parentCheck) confirmNotReplaced(ctx context.Context, found []foundParen
 	t, fk := c.txn, c.fk
 	if t.snapshot == 0 { // READ COMMITTED has none between statements
 		return nil
+	}
+	if precursor := fk.parent.PrecursorAt(t.snapshot); precursor != nil && c.share && t.KeepsSnapshot() {
+		return c.confirmNotRefilled(ctx, t.spills.reading(fk.parent.Table, precursor))
 	}
 	since := max(t.snapshot, fk.parent.Primary.ReadableAt) // a rewrite's copies do not tell what became of their rows before
 	past := cmp.Or(c.former, fk)
@@ -59,13 +63,11 @@ func (c *parentCheck) confirmNotReplaced(ctx context.Context, found []foundParen
 	if since > t.snapshot { // the table cannot tell what the snapshot has
 		return errConcurrentUpdate
 	}
-	s, err := t.presentStatement(ctx)
+	s, err := t.snapshotStatement(ctx)
 	if err != nil {
 		return err
 	}
 	defer s.reader.Rollback()
-	s.snapshot, s.start = since, 0
-	s.reader.SetSnapshot(since)
 	if !past.index.UsableAt(since) {
 		return s.confirmKeysKept(ctx, past, takers)
 	}
@@ -75,6 +77,33 @@ func (c *parentCheck) confirmNotReplaced(ctx context.Context, found []foundParen
 		}
 		return nil
 	})
+}
+
+// snapshotStatement is like presentStatement, but reads the transaction's snapshot without its writes.
+func (t *Txn) snapshotStatement(ctx context.Context) (*Statement, error) {
+	s, err := t.presentStatement(ctx)
+	if err == nil {
+		s.snapshot, s.start = t.snapshot, 0
+		s.reader.SetSnapshot(t.snapshot)
+	}
+	return s, err
+}
+
+// confirmNotRefilled is for a snapshot from before a spill into the parent, whose new indexes show no removals.
+// The table was empty by then, so each key that the snapshot has was removed.
+func (c *parentCheck) confirmNotRefilled(ctx context.Context, precursor *catalog.Table) error {
+	if !c.fk.index.Primary { // a precursor has no other index to ask
+		return errConcurrentUpdate
+	}
+	s, err := c.txn.snapshotStatement(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.reader.Rollback()
+	past := *c.fk
+	past.parent = c.txn.db.compile(precursor)
+	past.index = past.parent.Primary
+	return s.eachParent(ctx, &past, c.values, false, func([]byte, *Row) error { return errConcurrentUpdate })
 }
 
 // confirmKeysKept is for an index that is newer than the snapshot, and so cannot tell which row had a key there. It returns 40001 unless the same one did.

@@ -391,14 +391,20 @@ func (s *Statement) atSnapshot(scan *Scan) *Scan {
 	if precursor == nil || !scan.Index.Primary || scan.Lock != nil || s.reader != nil || s.txn.HasUsed(scan.Table.ID) || s.schema.Drafts(scan.Table.ID) {
 		return scan
 	}
-	p, key := &s.txn.spills, precursorOf{scan.Table, precursor.ID}
+	former := *scan
+	former.Table = s.txn.spills.reading(scan.Table, precursor)
+	former.Index = former.Table.Primary()
+	return &former
+}
+
+// reading returns the definition with which to read a table's precursor.
+func (p *spills) reading(table *catalog.Table, precursor *catalog.Precursor) *catalog.Table {
+	key := precursorOf{table, precursor.ID}
 	if p.precursors == nil {
 		p.precursors = map[precursorOf]*catalog.Table{}
 	}
 	if p.precursors[key] == nil { // which is then compiled once
-		p.precursors[key] = scan.Table.Reading(precursor)
+		p.precursors[key] = table.Reading(precursor)
 	}
-	former := *scan
-	former.Table, former.Index = p.precursors[key], p.precursors[key].Primary()
-	return &former
+	return p.precursors[key]
 }

@@ -146,6 +146,44 @@ func TestOthersTakeAFillForAnInsert(t *testing.T) {
 	other.Fails(pgerr.SerializationFailure, "INSERT INTO t VALUES (100); COMMIT")
 }
 
+// The small refill stays in the transaction's memory, and the large one spills.
+func TestAnOlderSnapshotsChildMeetsARefilledParent(t *testing.T) {
+	t.Parallel()
+	n := startSpilling(t, 1).Node(1)
+	conn, older, loading := n.Connect(), n.Connect(), n.Point("table.loading")
+	for _, c := range []struct {
+		name, key  string
+		had, wants int
+		code       pgerr.Code
+	}{
+		{"gone", "id", 0, 0, pgerr.SerializationFailure},
+		{"back", "id", 1, 1, pgerr.SerializationFailure},
+		{"gone from a unique column", "code", 0, 0, pgerr.SerializationFailure},
+		{"back in a unique column", "code", 1, 1, pgerr.SerializationFailure},
+		{"never there", "id", 0, 99, pgerr.ForeignKeyViolation},
+		{"new", "id", 0, 1, ""},
+	} {
+		for _, rows := range []int{1, 20} {
+			t.Log(c.name, rows)
+			conn.Do("DROP TABLE IF EXISTS child, parent; CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE); CREATE TABLE child (p int REFERENCES parent (" + c.key + "))")
+			conn.Do(fmt.Sprintf("INSERT INTO parent VALUES (%d, %[1]d)", c.had))
+			older.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			conn.Do("DELETE FROM parent")
+			before := loading.Hits()
+			conn.Do("INSERT INTO parent SELECT g, g" + series(1, rows))
+			if spilled := loading.Hits() > before; spilled != (rows > 1) {
+				t.Fatalf("spilled: %v", spilled)
+			}
+			if insert := fmt.Sprintf("INSERT INTO child VALUES (%d)", c.wants); c.code == "" {
+				older.Do(insert)
+			} else {
+				older.Fails(c.code, insert)
+			}
+			older.Do("COMMIT")
+		}
+	}
+}
+
 // This one has the real limits, which are 11 MB of memory for writes here.
 func TestAnEmptyTableTakesItsRowsInAnyPortions(t *testing.T) {
 	t.Parallel()
