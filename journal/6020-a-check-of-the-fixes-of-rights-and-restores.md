@@ -11,7 +11,7 @@ Independent checks tried to break the rules of [6400](6400-a-view-or-code-acts-a
 | A restore edited a view's string that looked like an old `CREATE VIEW`. | The pattern could match anywhere. | It takes only the statement's head. `TestOnlyAViewsOwnOptionIsDropped` |
 | `REFRESH` gets 42P01 for a `regclass` literal that the view's owner cannot see. | It now runs as the owner, and the literal is looked up again. | Open |
 | With `--etcd`, `DROP TABLE` hangs while most disks have no byte left. | A notary replaced its file, which takes a block. | Mended: [6021](6021-a-notary-needed-a-free-block.md) |
-| After a large refill of a parent, a `REPEATABLE READ` child gets 23503 or succeeds, where a small refill gives 40001. | Not traced. | Open |
+| After a large refill of a parent, a `REPEATABLE READ` child gets 23503 or succeeds, where a small refill gives 40001. | The new index shows no removals. | Mended: [6023](6023-a-child-missed-the-refill-of-its-parent.md) |
 | A second fill of 96 kB rows after a savepoint gets 53200 on an idle node of 256MB. | Not traced. | Open |
 | An import succeeds after DDL on the copy alone. | `compareSchemas` skipped the copy if the source was unchanged. | Mended: [6022](6022-an-import-missed-ddl-on-its-copy.md) |
 | Rows never expire if the owner lacks `CONNECT` and a trigger uses `FETCH`. | `confirmPortal` lacked the exception for jobs, and so did `NOTIFY`. | All three places now call `checkConnect`. A case of `TestNobodyGetsAnothersRights` |

@@ -40,4 +40,6 @@ So an update or deletion of many rows marks once it has run, and the other two p
 
 A sweep that begins before the `ALTER` has returned can miss a writer on a node that lacks the change. A query that only reads leaves no mark, even in a function or a loop of a statement that copies its rows. Nor does a scan with a `LIMIT`, which at first failed writers beside the pop of a queue, or a deletion by a range. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
 
+An untried lead for the function and the loop: let a nested query only note its whole scans, and take them as sweeps once the outer statement writes. To mark at the scan would let a report fail writers.
+
 `TestAnOpenTransactionDoesNotSlipPastAMigration` crosses twenty migrations with an open insert, update and deletion, against PostgreSQL. See also `TestWhoGivesWayWhenAStragglerMeetsABackfill` and `TestACopyDoesNotCommitBehindABackfill`.

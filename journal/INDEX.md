@@ -1337,6 +1337,7 @@ This page is generated. [README.md](README.md) says how.
 
 | Entry | Title | Status |
 |--:|---|---|
+| [6023](6023-a-child-missed-the-refill-of-its-parent.md) | A child missed the refill of its parent | current |
 | [6601](6601-a-second-fill-replaced-rows.md) | A second fill replaced the first one's rows | current |
 | [6602](6602-a-fill-checked-a-deferred-key.md) | A fill checked a deferred foreign key in the middle of its statement | current |
 | [6604](6604-a-fill-got-40001-without-a-rival.md) | A fill got 40001 without a rival, and gave it to others | current |

@@ -145,6 +145,21 @@ func TestKnownBugAClientsLoopMissesAWriterThatCommitsBeforeItsFirstUpdate(t *tes
 	knownbug.Expect(t, bug)
 }
 
+func TestKnownBugACopyInALoopMissesAnOpenWriter(t *testing.T) {
+	f := startEmpty(t)
+	writer := f.owner.Connect()
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE copy (id int)")
+	writer.Do("BEGIN; INSERT INTO t VALUES (2)")
+	f.admin.Do("ALTER TABLE t ADD b int")
+	f.admin.Do("DO 'DECLARE r record; BEGIN FOR r IN TABLE t LOOP INSERT INTO copy VALUES (r.id); END LOOP; END'")
+	_ = writer.Try("COMMIT") // it may fail
+	var bug error
+	if missed := f.admin.Int("SELECT count(*) FROM t WHERE id NOT IN (TABLE copy)"); missed > 0 {
+		bug = fmt.Errorf("the copy has missed %d rows", missed)
+	}
+	knownbug.Expect(t, bug)
+}
+
 func TestAStatementRunsTheActionOfAKeyThatIsReplacedMeanwhile(t *testing.T) {
 	f := startEmpty(t)
 	holder, writer := f.owner.Connect(), f.owner.Connect()

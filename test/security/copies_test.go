@@ -98,6 +98,13 @@ func TestKnownBugAnImportFillsAUsersViewAsASuperuser(t *testing.T) {
 	knownbug.Expect(t, bug)
 }
 
+func TestKnownBugARefreshMissesARegclassThatItsOwnerCannotSee(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do("CREATE USER ann; CREATE TABLE other (); CREATE MATERIALIZED VIEW names AS SELECT 'other'::regclass::text; ALTER TABLE names OWNER TO ann")
+	knownbug.Expect(t, conn.Try("REFRESH MATERIALIZED VIEW names"))
+}
+
 // Format 7 held only some views to their owners' privileges, and its backups marked those with an option.
 func TestTheViewsOfFormat7GetTheirOwnersRights(t *testing.T) {
 	t.Parallel()
