@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 func TestMachineLostDuringBuild(t *testing.T) {
 	t.Parallel()
 	const shards = 6
+	scanOf := func(shard int) string { return fmt.Sprint("backfill.scanned.", shard) }
 	kill, pause := (*testcluster.Node).Kill, (*testcluster.Node).Pause
 	wipe := func(n *testcluster.Node) { n.Kill(); n.WipeDisk() }
 	for name, loss := range map[string]struct {
@@ -36,14 +38,22 @@ func TestMachineLostDuringBuild(t *testing.T) {
 			clients.AwaitWrites(50) // for the build to race
 			c.release("change.pinned")
 			victim := c.awaitHeld(loss.point)
-			scansKept := c.hits("backfill.scanned") - victim.Point("backfill.scanned").Hits()
+			var scansKept [shards]int
+			for shard := range shards {
+				scansKept[shard] = c.hits(scanOf(shard)) - victim.Point(scanOf(shard)).Hits()
+			}
 			loss.lose(victim)
 			c.release(loss.point)
 
 			conn = c.other(victim).Connect()
 			c.awaitJob(conn, job, "done")
-			if scans := c.hits("backfill.scanned"); scansKept > 0 && scans-scansKept >= shards {
-				t.Errorf("%d scans were done, and then %d more: the build started over", scansKept, scans-scansKept)
+			// A queued scan that is stolen just as it begins runs twice, so the scans are counted by shard.
+			var kept, again int
+			for shard, scans := range scansKept {
+				kept, again = kept+scans, again+min(c.hits(scanOf(shard))-scans, 1)
+			}
+			if kept > 0 && again == shards || kept+again < shards {
+				t.Errorf("the others had done these scans: %v; then they scanned %d shards", scansKept, again)
 			}
 			if victim.Running() {
 				victim.Resume()

@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"fmt"
+
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/storage/store"
@@ -40,6 +42,7 @@ func (w *worker) scan(r *result) (*partition, error) {
 	w.serveCompanions(table, totals[1:], w.partitions[1:])
 	r.Rows, r.Digest = totals[0].Rows, totals[0].Digest
 	scannedRows.Add(float64(r.Rows))
+	fault.Reach(fmt.Sprintf("backfill.scanned.%d", w.shard))
 	fault.Reach("backfill.scanned")
 	return w.partitions[0], nil
 }
