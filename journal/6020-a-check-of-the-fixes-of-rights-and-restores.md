@@ -16,4 +16,10 @@ Independent checks tried to break the rules of [6400](6400-a-view-or-code-acts-a
 | An import succeeds after DDL on the copy alone. | `compareSchemas` skipped the copy if the source was unchanged. | Mended: [6022](6022-an-import-missed-ddl-on-its-copy.md) |
 | Rows never expire if the owner lacks `CONNECT` and a trigger uses `FETCH`. | `confirmPortal` lacked the exception for jobs, and so did `NOTIFY`. | All three places now call `checkConnect`. A case of `TestNobodyGetsAnothersRights` |
 
+A last check found three needless refusals, all 0A000, in statements that `6a23687c` runs. They are open:
+
+- `checkSettings` fails a bulk job whose trigger sets a guard to `on` and then to `off`, since that differs from unset. It does so for `SET LOCAL lock_timeout` too.
+- A bulk job's subquery with a `LIMIT` over any join is taken to have ties, even if it is ordered by a key of both sides.
+- `InInnerWholeRow` is kept by column, so under `ROLLUP` one subquery's whole row refuses another's plain column.
+
 One lead was not traced. In 1 of 13 runs that paused two of three nodes again and again, with `--etcd` and on an overloaded machine, a `SELECT` had no answer 40 s after they woke. `6a23687c` showed that in none of 3.

@@ -11,6 +11,6 @@ Subject: Security and operations (bug).
 
 A checksum of the copy after each stage would be cheaper, but would take in any DDL that ran beside the stage, and index builds take hours.
 
-**Cost.** Every import loads the schema once more, into an empty database, while the application is stopped. That was not timed.
+**Cost.** Every import loads the schema once more, into an empty database, while the application is stopped. An independent check saw an import of 25 tables go from 6 s to 14, in one run on a busy machine. An import by an owner who is no superuser, which the manual never allowed, now fails at its end. So does one whose `--dsn` has an option that `pg_dump` does not know.
 
 **The test** is `TestAnImportNoticesDDLOnTheCopyAlone`.

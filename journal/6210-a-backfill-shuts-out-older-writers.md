@@ -38,7 +38,7 @@ So an update or deletion of many rows marks once it has run, and the other two p
 
 ## What is left
 
-A sweep that begins before the `ALTER` has returned can miss a writer on a node that lacks the change. A query that only reads leaves no mark, even in a function or a loop of a statement that copies its rows. Nor does a scan with a `LIMIT`, which at first failed writers beside the pop of a queue, or a deletion by a range. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
+A sweep that begins before the `ALTER` has returned can miss a writer on a node that lacks the change. A query that only reads leaves no mark, even in a function or a loop of a statement that copies its rows. Nor does a deletion by a range, or a copy of the rows with one value of a key, which looks like any lookup. Nor does a scan with a `LIMIT` of one row or of a table that the statement changes, which at first failed writers beside the pop of a queue. We then spared every `LIMIT`, and an independent check showed that a copy with a large one missed rows. A client that lists the rows in one transaction and updates them in others misses a writer that commits before the first update.
 
 An untried lead for the function and the loop: let a nested query only note its whole scans, and take them as sweeps once the outer statement writes. To mark at the scan would let a report fail writers.
 

@@ -1630,6 +1630,7 @@ This page is generated. [README.md](README.md) says how.
 | [1680](1680-the-last-check-of-the-promises.md) | The last check of the promises | current |
 | [3390](3390-what-the-last-check-left.md) | What the last check of these fixes left | current |
 | [3508](3508-what-the-last-check-found.md) | What a check of 3506, 3552, 3641 and 3650 found | current. Open |
+| [6024](6024-a-stolen-scan-looked-like-a-new-start.md) | A stolen scan looked like a new start | current |
 
 ## Benchmarks and runs on separate machines
 

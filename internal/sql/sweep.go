@@ -41,7 +41,8 @@ func sweepsOf(p *plan.Plan, published *catalog.Schema) (sweeps []table.Sweep) {
 			return
 		}
 		switch t := published.TableByID(scan.Table.ID); {
-		case t == nil || scan.Search != nil || scan.Limit > 0: // such as the pop of a queue
+		case t == nil || scan.Search != nil:
+		case scan.Limit > 0 && (scan.Limit <= 1 || changesRowsOf(p, t.ID)): // a minimum, or the pop of a queue
 		case scan == target && len(scan.Conditions) == 0:
 			add(t.ID, table.WholeTarget, t.RedefinedIn)
 		case scan != target && !slices.ContainsFunc(scan.Conditions, looksUp): // a range may span the table, or be a part of a copy
@@ -70,6 +71,15 @@ func sweepsOf(p *plan.Plan, published *catalog.Schema) (sweeps []table.Sweep) {
 	return sweeps
 }
 
+func changesRowsOf(p *plan.Plan, table catalog.TableID) bool {
+	return slices.ContainsFunc(p.Uses, func(use logical.Use) bool { return changesRows(use) && use.Table.ID == table })
+}
+
+// changesRows reports whether a use updates or deletes.
+func changesRows(use logical.Use) bool {
+	return use.Access&logical.Deletes != 0 || len(use.Assigns) > 0
+}
+
 // looksUp reports whether a condition names the values that it wants.
 func looksUp(condition *expr.Expr) bool {
 	return condition.Contains(func(e *expr.Expr) bool { return e.Op == expr.Equal || e.Op == expr.In || e.Op == expr.Any })
@@ -79,9 +89,7 @@ func looksUp(condition *expr.Expr) bool {
 // deletion of many rows does, since it may wait for an older writer's rows, and that writer can then commit.
 // Any other would gain nothing by it, and a write of one row may commit as it runs.
 func sweepsLast(p *plan.Plan) bool {
-	return !writesOneRow(p.Root) && slices.ContainsFunc(p.Uses, func(use logical.Use) bool {
-		return use.Access&logical.Deletes != 0 || len(use.Assigns) > 0
-	})
+	return !writesOneRow(p.Root) && slices.ContainsFunc(p.Uses, changesRows)
 }
 
 // drainSweeping is drain for a write that has sweeps.

@@ -26,6 +26,7 @@ func TestAnOpenTransactionDoesNotSlipPastAMigration(t *testing.T) {
 		{[]string{add, "UPDATE t SET b = 1 WHERE id = 3"}, true},
 		{[]string{add, "INSERT INTO copy SELECT id, a FROM t"}, true},
 		{[]string{add, "INSERT INTO copy SELECT id, a FROM t WHERE id IS NOT NULL"}, true},
+		{[]string{add, "INSERT INTO copy SELECT id, a FROM t ORDER BY id LIMIT 1000"}, true},
 		{[]string{add, "DELETE FROM t WHERE a = 5"}, true},
 		{[]string{add, "DELETE FROM t WHERE id = (SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"}, false},
 		{[]string{add, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; UPDATE t SET b = a WHERE a > 0; COMMIT"}, true},
