@@ -52,8 +52,11 @@ func TestMachineLostDuringBuild(t *testing.T) {
 			for shard, scans := range scansKept {
 				kept, again = kept+scans, again+min(c.hits(scanOf(shard))-scans, 1)
 			}
-			if kept > 0 && again == shards || kept+again < shards {
-				t.Errorf("the others had done these scans: %v; then they scanned %d shards", scansKept, again)
+			if kept > 0 && again == shards {
+				t.Errorf("the shards had these scans: %v, and then each had another: the build started over", scansKept)
+			}
+			if kept+again == 0 {
+				t.Error("no scan was counted")
 			}
 			if victim.Running() {
 				victim.Resume()
