@@ -13,4 +13,6 @@ The checker's guess was that the search for parents should be redirected like ot
 
 **Cost.** A precursor has only its primary index. So a key to another unique column gets 40001 for any value, even a new one.
 
+**What is left.** A reading of the code found that the old answers return once the precursor is forgotten, after an `ALTER TABLE` or nine refills. To refuse every snapshot that is older than the parent's index would close that, but also fail the children of a new or rewritten table.
+
 **The test** is `TestAnOlderSnapshotsChildMeetsARefilledParent`.

@@ -11,4 +11,6 @@ The test releases all held scans at once, so that task can have begun, and then 
 **The fix.** The test counts the shards that were scanned after the loss, and fails if those are all of them.
 We first also asked that kept and later scans cover the table. That is wrong: a victim that is lost after the shuffle has delivered its own.
 
+An independent check found it as strict about a new start. It could still fail if the only kept scan were repeated as a straggler's.
+
 To switch stealing off would have changed the workload, and to allow one more scan would have hidden a real new start.

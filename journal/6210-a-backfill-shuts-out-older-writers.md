@@ -32,6 +32,7 @@ So an update or deletion of many rows marks once it has run, and the other two p
 - For that bound to be safe, a writer that crosses a change and has been open for an hour fails in any case. At first there was none, and each restart made updates of any once-added column depend on that shard.
 - A writer that crosses a change commits on one more shard.
 - A backfill runs twice if an older writer commits during it. If it cannot, as under a kept snapshot, it gets 40001.
+- A statement that claims several rows of a queue by inserting them elsewhere counts as a copy.
 - The planner may scan a small table whole for an ordinary condition, and that counts as a sweep.
 - A few keys of about 30 bytes stay for each altered table, also after its drop.
 - Nothing is recorded until the catalog's revision is format 8.
